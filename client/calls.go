@@ -12,7 +12,7 @@ import (
 	"strconv"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/serve/export"
 )
 
 // ErrNotComplete comes with an answer that lacks the label its query required.

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 )
 
 // serverBehindProxy returns a server that can be reached with or without the environment's proxy, and the count of calls through that.

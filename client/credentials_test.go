@@ -15,7 +15,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 )
 
 // office is a cluster.json, and the CA of its control processes.

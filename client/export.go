@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/export/manifest"
+	"example.com/levee/internal/serve/export/manifest"
 )
 
 const (

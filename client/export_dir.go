@@ -15,8 +15,8 @@ import (
 	"github.com/gofrs/flock"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/export/manifest"
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/serve/export/manifest"
 )
 
 // exportDir is an export that is being saved. Before any file changes, the manifest gives way to a journal

@@ -10,8 +10,8 @@ import (
 	"strings"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/export/manifest"
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/serve/export/manifest"
 )
 
 // isBetter reports whether a saved piece should stay, rather than what the network now gives for its window.

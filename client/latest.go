@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/serve/export"
 )
 
 // Latest returns each sensor's newest reading, highest first, or the worst places. Its label

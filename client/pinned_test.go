@@ -5,7 +5,7 @@ import (
 	"encoding/pem"
 	"testing"
 
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 )
 
 func TestAServerIsCheckedUnderANameOnlyIfATrustedCertificateHasItToo(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/serve/export"
 )
 
 // mostWhole is the most rows of an answer that Rows reads whole, moving to another server if one fails.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/serve/export"
 )
 
 func TestRowsGivesALongAnswerAsItComesAndEndsOnlyIfThatIsWhole(t *testing.T) {

@@ -9,8 +9,21 @@ import (
 	"testing"
 )
 
+const module = "example.com/levee/internal/"
+
 // layers are the folders of docs/architecture.md, from the bottom up.
-var layers = []string{"platform", "proto", "node", "ops", "world", "judge", "run", "lab", "cli"}
+var layers = []string{
+	"platform", "proto", "net", "sensor", "storage", "ledger", "alarm", "shard", "gateway", "serve", "daemon",
+	"ops", "world", "judge", "run", "lab", "cli",
+}
+
+// upward lists the imports that still run against that order. The list may only shrink.
+var upward = map[string][]string{
+	"ledger":       {"alarm", "alarm/danger"},
+	"ledger/kept":  {"alarm"},
+	"ledger/proof": {"alarm", "serve/export"},
+	"alarm/watch":  {"shard/clock", "shard/detect", "shard/view"},
+}
 
 func layerOf(path string) int {
 	folder, _, _ := strings.Cut(path, "/")
@@ -30,10 +43,14 @@ func TestAFolderImportsOnlyThoseBelowIt(t *testing.T) {
 			return fs.SkipDir
 		}
 		pkg, _ := everyPlatform.ImportDir(dir, 0) // a folder without Go files has no imports, and the compiler reports the rest
+		var above []string
 		for _, imported := range pkg.Imports {
-			if path, own := strings.CutPrefix(imported, "example.com/levee/internal/"); own && layerOf(path) > layerOf(dir) {
-				t.Errorf("%s imports %s, which is above it", dir, path)
+			if path, own := strings.CutPrefix(imported, module); own && layerOf(path) > layerOf(dir) {
+				above = append(above, path)
 			}
+		}
+		if !slices.Equal(above, upward[dir]) {
+			t.Errorf("%s imports %v from above it, and its listed exceptions are %v", dir, above, upward[dir])
 		}
 		return nil
 	})
@@ -44,14 +61,14 @@ func TestAFolderImportsOnlyThoseBelowIt(t *testing.T) {
 
 // The compiler keeps the parts of a control process from importing it. This keeps them from each other, but for the office's records.
 func TestThePartsOfControlMeetOnlyThroughInterfaces(t *testing.T) {
-	parts := []string{"audit", "carried", "history", "local", "watch"}
-	for _, part := range append([]string{"office", "view"}, parts...) {
-		pkg, err := build.ImportDir("node/control/"+part, 0)
+	parts := []string{"shard/audit", "shard/carried", "shard/history", "shard/local", "alarm/watch"}
+	for _, part := range append([]string{"shard/office", "shard/view"}, parts...) {
+		pkg, err := build.ImportDir(part, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, imported := range pkg.Imports {
-			if other, _ := strings.CutPrefix(imported, "example.com/levee/internal/node/control/"); slices.Contains(parts, other) {
+			if other, _ := strings.CutPrefix(imported, module); slices.Contains(parts, other) {
 				t.Errorf("%s imports %s", part, other)
 			}
 		}

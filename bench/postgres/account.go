@@ -42,10 +42,10 @@ var costs = []cost{
 	{"readings", regexp.MustCompile(`control\.\(\*(intake|reader|sharer|replicator)\)|control\.\(\*Node\)\.(step|beginBeat)$|audit\.\(\*inquirer\)|CheckTags|ed25519|pebble`)},
 	{"watermark", regexp.MustCompile(`\.WatermarkFor$`)},
 	{"parts", regexp.MustCompile(`\.AppendParts$|query\.ConcludeSharing`)},
-	{"JSON", regexp.MustCompile(`node/export\.|excerpt\.\(\*List\)\.Warm`)},
+	{"JSON", regexp.MustCompile(`serve/export\.|excerpt\.\(\*List\)\.Warm`)},
 	{"sweep", regexp.MustCompile(`daemon\.|control\.\(\*prober\)|control\.\(\*Node\)\.begin$|platform/bell\.|main\.\(\*sweep\)`)},
-	{"gate", regexp.MustCompile(`httpapi/admit\.|httpapi\.\(\*(writeWatch|lazyTimer|gatheringConn)\)|whileRead`)},
-	{"checks", regexp.MustCompile(`node/httpapi\.|main\.serveRoofline`)},
+	{"gate", regexp.MustCompile(`serve/admit\.|httpapi\.\(\*(writeWatch|lazyTimer|gatheringConn)\)|whileRead`)},
+	{"checks", regexp.MustCompile(`serve/httpapi\.|main\.serveRoofline`)},
 	{"memory", regexp.MustCompile(`^runtime\.(mallocgc|gcBgMarkWorker|bgsweep|bgscavenge|wbBufFlush)$`)},
 	{"scheduler", regexp.MustCompile(`^runtime\.schedule$`)},
 }

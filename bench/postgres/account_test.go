@@ -8,11 +8,11 @@ func TestASampleCountsForItsInnermostKnownFunction(t *testing.T) {
 	const traces = `Type: cpu
 -----------+-----------
      500ms   runtime.memmove
-             example.com/levee/internal/node/export.writeJSON (inline)
+             example.com/levee/internal/serve/export.writeJSON (inline)
              net/http.(*conn).serve
 -----------+-----------
         1s   runtime.mallocgc
-             example.com/levee/internal/node/export.writeJSON
+             example.com/levee/internal/serve/export.writeJSON
 -----------+-----------
      500ms   runtime.sysmon
 -----------+-----------

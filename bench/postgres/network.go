@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/run/cluster"
 	"example.com/levee/internal/world/attack"

@@ -9,7 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 )
 
 // issueCertificate writes one from a CA of its own, so nobody who trusts one trusts the next.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/ledger/availability"
 )
 
 // showAltered asks a query, and passes its answer through a JavaScript function.

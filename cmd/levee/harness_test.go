@@ -15,9 +15,9 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/node/httpapi/admit"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/serve/admit"
 )
 
 // asLevee makes the test binary, and so the processes it supervises, be levee.

@@ -15,7 +15,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/node/proof"
+	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/platform/files"
 )
 

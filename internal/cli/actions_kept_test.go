@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/kept"
-	"example.com/levee/internal/node/proof"
+	"example.com/levee/internal/ledger/kept"
+	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/keys"
 )

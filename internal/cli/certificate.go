@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 )
 
 // rereadEvery is how often `levee up` looks for a renewed certificate.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 )
 
 func TestACertificateOutOfDateIsRefused(t *testing.T) {

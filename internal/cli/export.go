@@ -10,7 +10,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/node/export/manifest"
+	"example.com/levee/internal/serve/export/manifest"
 )
 
 func exportCommand() *cobra.Command {

@@ -21,8 +21,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/node/salvage"
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/storage/salvage"
 )
 
 // importPatience is how long the storage nodes may take to prove one part of a file.

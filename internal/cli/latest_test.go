@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/serve/export"
 )
 
 func TestLatestArguments(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/node/export"
+	"example.com/levee/internal/serve/export"
 )
 
 type queryFlags struct {

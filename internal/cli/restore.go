@@ -13,7 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/httpapi/webhook"
+	"example.com/levee/internal/alarm/webhook"
 	"example.com/levee/internal/ops/backup"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/run/cluster"

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"sync"
 
-	"example.com/levee/internal/node/kept"
-	"example.com/levee/internal/node/proof"
+	"example.com/levee/internal/ledger/kept"
+	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"

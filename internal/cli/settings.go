@@ -12,8 +12,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/node/danger"
-	"example.com/levee/internal/node/httpapi/webhook"
+	"example.com/levee/internal/alarm/danger"
+	"example.com/levee/internal/alarm/webhook"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/scenario"

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/proof"
+	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/keys"
 )

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/export/manifest"
+	"example.com/levee/internal/serve/export/manifest"
 )
 
 // exportOutcome is what --json prints for an export, or for one piece.

@@ -6,8 +6,8 @@ import (
 	"io"
 	"path/filepath"
 
-	"example.com/levee/internal/node/kept"
-	"example.com/levee/internal/node/proof"
+	"example.com/levee/internal/ledger/kept"
+	"example.com/levee/internal/ledger/proof"
 )
 
 // verifyKept also refuses a file that has been given the name of another action's.

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/export/manifest"
+	"example.com/levee/internal/serve/export/manifest"
 )
 
 // given is all that verify's arguments stand for, but for copies of the key and an export's empty lock.

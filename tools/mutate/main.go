@@ -3,7 +3,7 @@
 // removes each call and assignment, one at a time. A mutant that passes every
 // test is a survivor. From the repository's root:
 //
-//	go run ./tools/mutate internal/node/ledger internal/node/control/verdict.go
+//	go run ./tools/mutate internal/ledger internal/shard/control/verdict.go
 //
 // All mutants are compiled once, through an overlay, and each runs only the
 // tests that reach it. Those in harmless.txt are not tried. The exit status is 1
@@ -37,7 +37,8 @@ var harmlessText string
 var harmless = namesIn(harmlessText)
 
 // tested is the packages whose tests bear on labels, storage and proofs.
-const tested = "./internal/node/... ./internal/proto/... ./internal/run/sim"
+const tested = "./internal/proto/... ./internal/net/... ./internal/sensor/... ./internal/storage/... ./internal/ledger/... " +
+	"./internal/alarm/... ./internal/shard/... ./internal/gateway/... ./internal/serve/... ./internal/daemon ./internal/run/sim"
 
 type options struct {
 	tests, run, only string

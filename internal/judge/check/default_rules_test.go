@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/scenario"
 )

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/node/ledger"
+	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/attack"
 	"example.com/levee/internal/world/chance"

@@ -26,121 +26,121 @@ type plant struct {
 type edit struct{ file, right, wrong string }
 
 var plants = []plant{
-	{"label/silence-is-no-gap", "label, reason and counts", []edit{{"node/ledger/label.go", "t.gaps > 0 || t.part.Silent > 0", "t.gaps > 0"}}},
-	{"label/straddling-band-is-out-of-range", "promise 3", []edit{{"node/ledger/accounted.go", "l.valuesOf(q.Kind, n).Overlaps(q.Values)", "q.Values.Contains(l.valuesOf(q.Kind, n).Min)"}}},
+	{"label/silence-is-no-gap", "label, reason and counts", []edit{{"ledger/label.go", "t.gaps > 0 || t.part.Silent > 0", "t.gaps > 0"}}},
+	{"label/straddling-band-is-out-of-range", "promise 3", []edit{{"ledger/accounted.go", "l.valuesOf(q.Kind, n).Overlaps(q.Values)", "q.Values.Contains(l.valuesOf(q.Kind, n).Min)"}}},
 	{"label/silence-stays-where-last-heard", "every missing reading", []edit{
-		{"node/ledger/silence.go", "for _, f := range append(l.beyond(", "if q.after == nil && q.before != nil && int(q.before.Subregion) != s {\nr.Last = -1\n}\nfor _, f := range append(l.beyond("},
+		{"ledger/silence.go", "for _, f := range append(l.beyond(", "if q.after == nil && q.before != nil && int(q.before.Subregion) != s {\nr.Last = -1\n}\nfor _, f := range append(l.beyond("},
 	}},
-	{"label/heartbeat-for-fresh-reply", "down or cut off", []edit{{"node/control/query.go", "t.round = n.probes.nextRound()", "t.round = 0"}}},
+	{"label/heartbeat-for-fresh-reply", "down or cut off", []edit{{"shard/control/query.go", "t.round = n.probes.nextRound()", "t.round = 0"}}},
 	{"label/quiet-radio-seen-late", "down or cut off", []edit{{"proto/roster/quiet.go", "= 2500 * time.Millisecond", "= 6 * time.Second"}}},
-	{"label/tags-unchecked", "promise 2", []edit{{"node/ledger/tags.go", " || !report.Authentic(entry, ring.For(r.Sensor))", ""}}},
-	{"label/lost-shard-costs-nothing", "promise 1", []edit{{"node/query/shard.go", "whole.Label = api.Unavailable\n", ""}}},
-	{"watermark/passes-silent-slots", "only over accounted slots", []edit{{"node/ledger/accounted.go", "l.mayYetReach, s, kind, from, to)", "l.mayYetReach, s, kind, from, from)"}}},
+	{"label/tags-unchecked", "promise 2", []edit{{"ledger/tags.go", " || !report.Authentic(entry, ring.For(r.Sensor))", ""}}},
+	{"label/lost-shard-costs-nothing", "promise 1", []edit{{"ledger/query/shard.go", "whole.Label = api.Unavailable\n", ""}}},
+	{"watermark/passes-silent-slots", "only over accounted slots", []edit{{"ledger/accounted.go", "l.mayYetReach, s, kind, from, to)", "l.mayYetReach, s, kind, from, from)"}}},
 	{"label/before-the-start-is-complete", "could meet", []edit{
-		{"node/availability/availability.go", "case w.To < plan.Start:", "case false:"},
+		{"ledger/availability/availability.go", "case w.To < plan.Start:", "case false:"},
 	}},
 	{"label/retiring-excuses-the-past", "gap", []edit{
-		{"node/ledger/orders.go", "return Order{Sensor: id, Verb: verb,", "if last := sub.Tracks[member].last(); verb == Retire && last != nil {\ndue = last.Period\n}\nreturn Order{Sensor: id, Verb: verb,"},
+		{"ledger/orders.go", "return Order{Sensor: id, Verb: verb,", "if last := sub.Tracks[member].last(); verb == Retire && last != nil {\ndue = last.Period\n}\nreturn Order{Sensor: id, Verb: verb,"},
 	}},
 
 	{"sites/a-poor-site-goes-unnoticed", "slow control site", poorSiteUnnoticed},
 	// A leader whose own probes are late gives its nodes up, which hides that from the others' answers.
 	{"sites/a-late-leader-is-followed", "the others answer", slices.Concat(poorSiteUnnoticed, []edit{
-		{"node/control/peers.go", "timely := node.leader == nil && node.answering && !node.down && !ps.probes.doubts(node)", "timely := node.leader == nil"},
+		{"shard/control/peers.go", "timely := node.leader == nil && node.answering && !node.down && !ps.probes.doubts(node)", "timely := node.leader == nil"},
 	})},
 
-	{"sensor/a-reboot-empties-the-flash", "surviving sensor", []edit{{"node/sensor/sensor.go", "flash.Open(chip)", "flash.Open(flash.NewMemory(flash.Size))"}}},
+	{"sensor/a-reboot-empties-the-flash", "surviving sensor", []edit{{"sensor/sensor.go", "flash.Open(chip)", "flash.Open(flash.NewMemory(flash.Size))"}}},
 
 	{"danger/silence-is-calm", "neither close nor lower", []edit{
-		{"node/control/watch/danger.go", "!met && l.clear && o.ceased(l, r, last.KM, silent)", "!met && silent >= 0"},
+		{"alarm/watch/danger.go", "!met && l.clear && o.ceased(l, r, last.KM, silent)", "!met && silent >= 0"},
 	}},
-	{"danger/share-is-ignored", "readings met a rule", []edit{{"node/danger/judge.go", ">= r.Share*float64(of)", ">= 0"}}},
+	{"danger/share-is-ignored", "readings met a rule", []edit{{"alarm/danger/judge.go", ">= r.Share*float64(of)", ">= 0"}}},
 	{"danger/only-the-last-period-counts", "raise a danger alarm", []edit{
-		{"node/ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from))", "max(l.floor, l.plan.PeriodAt(to))"},
+		{"ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from))", "max(l.floor, l.plan.PeriodAt(to))"},
 	}},
-	{"danger/late-readings-go-unjudged", "however late", []edit{{"node/control/watch/danger.go", "o.lookBack(l)", "_ = o.lookBack"}}},
+	{"danger/late-readings-go-unjudged", "however late", []edit{{"alarm/watch/danger.go", "o.lookBack(l)", "_ = o.lookBack"}}},
 	{"danger/counts-follow-the-largest-subregion", "of any size", []edit{
-		{"node/danger/defaults.go", "fit(plan, plan.SensorsOf(s, kind),", "fit(plan, plan.SensorsOf(slices.Index(plan.Sensors, slices.Max(plan.Sensors)), kind),"},
+		{"alarm/danger/defaults.go", "fit(plan, plan.SensorsOf(s, kind),", "fit(plan, plan.SensorsOf(slices.Index(plan.Sensors, slices.Max(plan.Sensors)), kind),"},
 	}},
 	{"silence/unheard-is-drowned", "without silent sensors", []edit{
-		{"node/control/watch/silence.go", "return c >= missing ||", "return true ||"},
-		{"node/control/watch/audible.go", "return r == availability.Available || r == availability.RadioCut", "return true"},
+		{"alarm/watch/silence.go", "return c >= missing ||", "return true ||"},
+		{"alarm/watch/audible.go", "return r == availability.Available || r == availability.RadioCut", "return true"},
 	}},
-	{"silence/never-audible", "die together", []edit{{"node/control/watch/audible.go", "e.looked == 0,", "true,"}}},
+	{"silence/never-audible", "die together", []edit{{"alarm/watch/audible.go", "e.looked == 0,", "true,"}}},
 	{"place/km-is-off", "where the sensor was", []edit{{"proto/roster/km.go", "float64(x)+0.5", "float64(x)+4.5"}}},
-	{"place/filter-drops-silence", "gap", []edit{{"node/ledger/silent_gaps.go", "filtered && !t.Filter.Wants(roster.SensorID(r.Sensor))", "filtered"}}},
+	{"place/filter-drops-silence", "gap", []edit{{"ledger/silent_gaps.go", "filtered && !t.Filter.Wants(roster.SensorID(r.Sensor))", "filtered"}}},
 
-	{"stream/pending-outlives-its-reading", "gaps and pending entries", []edit{{"node/query/feed.go", "change := f.standing.ChangeTo(&next)", "change := f.standing.ChangeTo(&next)\nchange.Gone.Pending = nil"}}},
-	{"stream/only-news-brings-rows", "promise 1", []edit{{"node/query/feed.go", "change := f.standing.ChangeTo(&next)", "if f.standing.Subregions != nil {\nnext.Readings = slices.DeleteFunc(slices.Clone(f.standing.Readings), func(r api.Reading) bool { return r.Time <= next.From })\n}\nchange := f.standing.ChangeTo(&next)"}}},
-	{"stream/label-without-a-probe", "down or cut off", []edit{{"node/query/feed.go", "// News that has overtaken", "if r%2 == 0 && f.standing.Label == api.Complete && next.Label == api.Unavailable {\nnext.Label, next.Subregions, next.Gaps = api.Complete, f.standing.Subregions, nil\n}\n// News that has overtaken"}}},
+	{"stream/pending-outlives-its-reading", "gaps and pending entries", []edit{{"ledger/query/feed.go", "change := f.standing.ChangeTo(&next)", "change := f.standing.ChangeTo(&next)\nchange.Gone.Pending = nil"}}},
+	{"stream/only-news-brings-rows", "promise 1", []edit{{"ledger/query/feed.go", "change := f.standing.ChangeTo(&next)", "if f.standing.Subregions != nil {\nnext.Readings = slices.DeleteFunc(slices.Clone(f.standing.Readings), func(r api.Reading) bool { return r.Time <= next.From })\n}\nchange := f.standing.ChangeTo(&next)"}}},
+	{"stream/label-without-a-probe", "down or cut off", []edit{{"ledger/query/feed.go", "// News that has overtaken", "if r%2 == 0 && f.standing.Label == api.Complete && next.Label == api.Unavailable {\nnext.Label, next.Subregions, next.Gaps = api.Complete, f.standing.Subregions, nil\n}\n// News that has overtaken"}}},
 
-	{"clock/own-clock-is-trusted", "window", []edit{{"node/control/clock.go", "at != 0 && wall.Sub(at).Abs() <= clock.Tolerance", "at != 0 || n.Ready()"}}},
+	{"clock/own-clock-is-trusted", "window", []edit{{"shard/clock.go", "at != 0 && wall.Sub(at).Abs() <= clock.Tolerance", "at != 0 || n.Ready()"}}},
 	{"clock/one-clock-deletes", "expires", []edit{
-		{"node/control/clock/keeper.go", "k.now++ //", "k.now = max(k.now+1, wall) //"},
-		{"node/control/history/expiry.go", "x.plan.PeriodAt(agreed.Add(", "x.plan.PeriodAt(x.clock.Now().Add("},
+		{"shard/clock/keeper.go", "k.now++ //", "k.now = max(k.now+1, wall) //"},
+		{"shard/history/expiry.go", "x.plan.PeriodAt(agreed.Add(", "x.plan.PeriodAt(x.clock.Now().Add("},
 	}},
-	{"clock/nothing-is-agreed", "old readings expire", []edit{{"node/control/history/expiry.go", "x.plan.PeriodAt(agreed.Add(", "x.plan.PeriodAt(x.plan.Start.Add("}}},
+	{"clock/nothing-is-agreed", "old readings expire", []edit{{"shard/history/expiry.go", "x.plan.PeriodAt(agreed.Add(", "x.plan.PeriodAt(x.plan.Start.Add("}}},
 
-	{"replication/receipt-before-own-sync", "follows syncs", []edit{{"node/storage/receipts.go", "case f.ticket <= n.synced && ", "case "}}},
+	{"replication/receipt-before-own-sync", "follows syncs", []edit{{"storage/receipts.go", "case f.ticket <= n.synced && ", "case "}}},
 	{"replication/backup-replies-before-sync", "follows syncs", []edit{
-		{"node/storage/copies.go", "n.sync(c, func() { n.Out.Send(to, &message.Message{Stored: stored}) })", "n.Out.Send(to, &message.Message{Stored: stored})\nn.sync(c, nil)"},
+		{"storage/copies.go", "n.sync(c, func() { n.Out.Send(to, &message.Message{Stored: stored}) })", "n.Out.Send(to, &message.Message{Stored: stored})\nn.sync(c, nil)"},
 	}},
 
 	{"link/follower-gets-the-last-reply", "down or cut off", []edit{
-		{"node/control/links.go", "Urgent: !a.Lazy})", "Urgent: !a.Lazy})\nif node.answering && !node.down {\nl.answerAsk(node, fresh.Ask{Who: from.addr.Index, Token: uint64(a.Serial) << 32}, l.clock.Now())\n}"},
+		{"shard/control/links.go", "Urgent: !a.Lazy})", "Urgent: !a.Lazy})\nif node.answering && !node.down {\nl.answerAsk(node, fresh.Ask{Who: from.addr.Index, Token: uint64(a.Serial) << 32}, l.clock.Now())\n}"},
 	}},
-	{"link/leader-passes-on-no-claims", "promise", []edit{{"node/control/links.go", "node.chain, node.holdings\n", "node.chain, nil\n"}}},
-	{"link/leader-hides-trouble", "down or cut off", []edit{{"node/control/links.go", "Trouble: node.trouble, ", ""}}},
+	{"link/leader-passes-on-no-claims", "promise", []edit{{"shard/control/links.go", "node.chain, node.holdings\n", "node.chain, nil\n"}}},
+	{"link/leader-hides-trouble", "down or cut off", []edit{{"shard/control/links.go", "Trouble: node.trouble, ", ""}}},
 
-	{"sealing/deleted-unchecked", "recovery", []edit{{"node/control/history/sealing.go", "return need == ledger.Unsealed", "return need == ledger.Unsealed && len(b.Entries) > 1"}}},
+	{"sealing/deleted-unchecked", "recovery", []edit{{"shard/history/sealing.go", "return need == ledger.Unsealed", "return need == ledger.Unsealed && len(b.Entries) > 1"}}},
 	{"sealing/missing-readings-dropped", "promise", []edit{
-		{"node/ledger/sealed.go", "err == nil && id.Names(signed) {", "err == nil && id.Names(signed) {\nseg.Notes = nil"},
-		{"node/ledger/union.go", "return n.missing() && p.delivered(plan, n.Key, n.Band)\n", "return true\n"},
+		{"ledger/sealed.go", "err == nil && id.Names(signed) {", "err == nil && id.Names(signed) {\nseg.Notes = nil"},
+		{"ledger/union.go", "return n.missing() && p.delivered(plan, n.Key, n.Band)\n", "return true\n"},
 	}},
-	{"sealing/unread-history-is-answered", "promise", []edit{{"node/availability/availability.go", "case f.UnreadIn(w.From, w.To):", "case false:"}}},
+	{"sealing/unread-history-is-answered", "promise", []edit{{"ledger/availability/availability.go", "case f.UnreadIn(w.From, w.To):", "case false:"}}},
 	// An honest holder looks at its own copy too, so both guards must go.
 	{"sealing/any-fingerprint-will-do", "altered segment", []edit{
-		{"node/control/catalog/tasks.go", " && *reply.Fingerprint == question.Fingerprint(own)", ""},
+		{"shard/catalog/tasks.go", " && *reply.Fingerprint == question.Fingerprint(own)", ""},
 		{"proto/segment/holder.go", "if q.Check.ID.Names(signed) {", "if signed != nil {"},
 	}},
-	{"sealing/nothing-is-deleted", "are sealed", []edit{{"node/control/history/sealing.go", "if len(moved) == 0 {", "if true {"}}},
+	{"sealing/nothing-is-deleted", "are sealed", []edit{{"shard/history/sealing.go", "if len(moved) == 0 {", "if true {"}}},
 
-	{"recovery/incarnation-reused", "honest node", []edit{{"node/storage/node.go", "n := &Node{Options: o,", "o.Incarnation = 1\nn := &Node{Options: o,"}}},
+	{"recovery/incarnation-reused", "honest node", []edit{{"storage/node.go", "n := &Node{Options: o,", "o.Incarnation = 1\nn := &Node{Options: o,"}}},
 	// Storage and control each guard against this one, so both guards must go.
 	{"recovery/signs-before-catching-up", "honest node", []edit{
-		{"node/storage/answer.go", "if !c.Agrees(q, n.chain) {", "if false {"},
-		{"node/control/holder.go", "return tip.Incarnation != h.node.chain &&", "return false &&"},
+		{"storage/answer.go", "if !c.Agrees(q, n.chain) {", "if false {"},
+		{"shard/control/holder.go", "return tip.Incarnation != h.node.chain &&", "return false &&"},
 	}},
-	{"recovery/backups-never-catch-up", "recovery", []edit{{"node/storage/copies.go", "if n.stalled(c) {", "if n.stalled(c) || c.Log.Subregion != n.Index {"}}},
+	{"recovery/backups-never-catch-up", "recovery", []edit{{"storage/copies.go", "if n.stalled(c) {", "if n.stalled(c) || c.Log.Subregion != n.Index {"}}},
 	{"recovery/holes-go-unseen", "a whole store", []edit{
 		{"platform/disk/pebbledisk/numbering.go", "case !began:", "case len(numbers) > 0:\nreturn numbers[len(numbers)-1], nil\ncase !began:"},
 	}},
-	{"recovery/ledger-not-replayed", "promise 4", []edit{{"node/control/checkpoint.go", "for b := range sub.data.Since(cursors[i])", "_ = i\nfor b := range sub.data.Since(sub.data.Vector())"}}},
-	{"recovery/records-not-replayed", "are kept", []edit{{"node/control/checkpoint.go", "sub.office.Since(rd.history.PassOver(sub.view))", "sub.office.Since(sub.office.Vector())"}}},
+	{"recovery/ledger-not-replayed", "promise 4", []edit{{"shard/control/checkpoint.go", "for b := range sub.data.Since(cursors[i])", "_ = i\nfor b := range sub.data.Since(sub.data.Vector())"}}},
+	{"recovery/records-not-replayed", "are kept", []edit{{"shard/control/checkpoint.go", "sub.office.Since(rd.history.PassOver(sub.view))", "sub.office.Since(sub.office.Vector())"}}},
 }
 
 var poorSiteUnnoticed = []edit{
-	{"node/control/paths/way.go", "w.Late = w.owed >= lateFor ||", "w.Late ="},
-	{"node/control/paths/gauge.go", "g.worseAt, g.Poor = now, true", "g.worseAt = now"},
-	{"node/control/peers.go", "leader != nil && leader.way.Slow() &&", "false &&"},
+	{"shard/paths/way.go", "w.Late = w.owed >= lateFor ||", "w.Late ="},
+	{"shard/paths/gauge.go", "g.worseAt, g.Poor = now, true", "g.worseAt = now"},
+	{"shard/control/peers.go", "leader != nil && leader.way.Slow() &&", "false &&"},
 }
 
 // narrowPlants show only within one round trip, or once a second guard has gone too, so the
 // campaign does not find them. Their caughtBy is the package and the name of a test that must fail.
 var narrowPlants = []plant{
 	{"danger/judged-by-a-time-that-ran-ahead", "run/sim TestAlarmsAreOnTimeAfterServersWereAllFastWithNoSensorHeard", []edit{
-		{"node/control/watch/danger.go", "date: w.clock.Date(),", "date: w.clock.Now(),"},
-		{"node/control/schedule.go", "n.watchOverrun()", ""},
+		{"alarm/watch/danger.go", "date: w.clock.Date(),", "date: w.clock.Now(),"},
+		{"shard/control/schedule.go", "n.watchOverrun()", ""},
 	}},
-	{"label/a-view-outlives-a-report", "node/ledger TestViewsChangeNoSilence", []edit{{"node/ledger/track.go", "l.endViews(id)", ""}}},
-	{"replication/rival-branch-refused", "node/control TestEveryBranchOutlivesARollingReplacementOfDisks", []edit{
+	{"label/a-view-outlives-a-report", "ledger TestViewsChangeNoSilence", []edit{{"ledger/track.go", "l.endViews(id)", ""}}},
+	{"replication/rival-branch-refused", "shard/control TestEveryBranchOutlivesARollingReplacementOfDisks", []edit{
 		{"proto/signedlog/archive.go", "case !b.Genuine(a.public):", "case !b.Genuine(a.public), b.Head.Seq <= a.Vector().Of(b.Head.Incarnation).Seq:"},
 	}},
 	{"link/follower-joins-a-probe-on-its-way", "run/sim TestNoReplicaReliesOnAReplyThatWasAlreadyOnItsWay", []edit{
-		{"node/control/fresh/probes.go", "return answered.round,", "for _, a := range p.asks {\nif a.Who >= 0 {\nserved = append(served, a.Ask)\n}\n}\nreturn answered.round,"},
+		{"shard/fresh/probes.go", "return answered.round,", "for _, a := range p.asks {\nif a.Who >= 0 {\nserved = append(served, a.Ask)\n}\n}\nreturn answered.round,"},
 	}},
-	{"link/receipt-before-naming", "node/storage TestABatchIsNamedOnceABackupConfirmsItOrAfterThreeSeconds", []edit{
-		{"node/storage/receipts.go", "\t\t\t}\n\t\t\tn.name(n.flights[:i+1])", "}\n_ = i"},
+	{"link/receipt-before-naming", "storage TestABatchIsNamedOnceABackupConfirmsItOrAfterThreeSeconds", []edit{
+		{"storage/receipts.go", "\t\t\t}\n\t\t\tn.name(n.flights[:i+1])", "}\n_ = i"},
 	}},
 }
 
@@ -150,12 +150,12 @@ var smallLimits = plant{name: "small limits", edits: []edit{
 	{"proto/signedlog/scope.go", "maxChains        = 256", "maxChains = 4"},
 	{"proto/message/bounds.go", "PageSize = 1024", "PageSize = 3"},
 	{"proto/segment/message.go", "MaxListed = 64", "MaxListed = 4"},
-	{"node/storage/holdings.go", "maxAnnounced = 32", "maxAnnounced = 2"},
-	{"node/control/carried/recall.go", "recallPage = 2048", "recallPage = 8"},
-	{"node/control/checkpoint.go", "maxUnsaved = 8192", "maxUnsaved = 8"},
-	{"node/ledger/runs.go", "chunkOfPeriods = 256", "chunkOfPeriods = 3"},
+	{"storage/holdings.go", "maxAnnounced = 32", "maxAnnounced = 2"},
+	{"shard/carried/recall.go", "recallPage = 2048", "recallPage = 8"},
+	{"shard/control/checkpoint.go", "maxUnsaved = 8192", "maxUnsaved = 8"},
+	{"ledger/runs.go", "chunkOfPeriods = 256", "chunkOfPeriods = 3"},
 	{"proto/signedlog/index.go", "mostPruned = 16384", "mostPruned = 5"},
-	{"node/control/office/revoked.go", "MaxHeads = 4096", "MaxHeads = 3"},
+	{"shard/office/revoked.go", "MaxHeads = 4096", "MaxHeads = 3"},
 }}
 
 var firstSmall, smallSeeds = flag.Int("small.seed", 1, "the first seed with small limits"), flag.Int("small.seeds", 50, "how many")

@@ -11,7 +11,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
 	"example.com/levee/internal/judge/loadgen"
-	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/scenario"

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/node/control/detect"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/shard/detect"
 )
 
 // detector is what the study asks of Levee's detector and of its rivals. A

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/judge/check"
 	"example.com/levee/internal/judge/loadgen"
-	"example.com/levee/internal/node/danger"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/attack"

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/levee/internal/node/kept"
+	"example.com/levee/internal/ledger/kept"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"

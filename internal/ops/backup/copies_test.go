@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/catalog"
-	"example.com/levee/internal/node/control/office"
-	"example.com/levee/internal/node/kept"
+	"example.com/levee/internal/ledger/kept"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
@@ -22,6 +20,8 @@ import (
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/run/cluster"
+	"example.com/levee/internal/shard/catalog"
+	"example.com/levee/internal/shard/office"
 )
 
 // upgradedIn is the period at whose start the upgrade comes.

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/kept"
+	"example.com/levee/internal/ledger/kept"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/keys"

@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control/office"
-	"example.com/levee/internal/node/kept"
+	"example.com/levee/internal/ledger/kept"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/shard/office"
 )
 
 // inTouchWithin is how old the newest of all a shard's readings may be in a process that is at work.

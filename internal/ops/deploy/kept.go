@@ -11,12 +11,12 @@ import (
 	"slices"
 
 	"example.com/levee/client"
-	"example.com/levee/internal/node/httpapi/keeper"
-	"example.com/levee/internal/node/kept"
+	"example.com/levee/internal/ledger/kept"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/serve/keeper"
 )
 
 // Storage holds only the summaries of kept answers, so a control store may have the last copy of their entries.

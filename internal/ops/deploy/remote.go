@@ -14,9 +14,9 @@ import (
 	"strings"
 	"time"
 
-	"example.com/levee/internal/node/httpapi/keeper"
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/serve/keeper"
 )
 
 const (

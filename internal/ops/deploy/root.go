@@ -13,12 +13,12 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/node/control/clock"
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/shard/clock"
 )
 
 // rootLockFile makes operators who share a directory take turns.

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/shard/office"
 )
 
 // Stamp says which network a store belongs to, of those that have the same keys. It is a stored format.

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/levee/internal/node/httpapi/keeper"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/serve/keeper"
 )
 
 // runIn gives a process's folder a log and a new store, stamped by a directory unless that is nil.

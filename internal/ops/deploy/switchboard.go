@@ -11,7 +11,7 @@ import (
 	"strings"
 	"sync"
 
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/platform/dial"
 	"example.com/levee/internal/platform/files"
 )

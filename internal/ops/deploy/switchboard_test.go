@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"testing"
 
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 )

@@ -8,10 +8,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/sensor/flash"
 )
 
 // takeOldFlash gives the sensors that have moved here what only their old flash has.

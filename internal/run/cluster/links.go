@@ -6,7 +6,7 @@ import (
 	"os"
 	"sync/atomic"
 
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"sync"
 
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/ops/deploy"
 )
 

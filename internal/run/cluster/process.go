@@ -16,7 +16,7 @@ import (
 	"syscall"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/logs"

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"net"
 
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/world/radiohost"

@@ -18,12 +18,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/levee/internal/node/httpapi/keeper"
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/serve/keeper"
 )
 
 // Each machine's supervisor listens for `levee hosts apply`, and for nobody who

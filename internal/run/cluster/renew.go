@@ -3,7 +3,7 @@ package cluster
 import (
 	"time"
 
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/proto/message"
 )
 

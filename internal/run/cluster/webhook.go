@@ -8,7 +8,7 @@ import (
 	"os"
 	"time"
 
-	"example.com/levee/internal/node/httpapi/webhook"
+	"example.com/levee/internal/alarm/webhook"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"

@@ -7,13 +7,13 @@ import (
 	"errors"
 	"os"
 
-	"example.com/levee/internal/node/daemon"
-	"example.com/levee/internal/node/httpapi"
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/daemon"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/platform/pages"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/cluster"
+	"example.com/levee/internal/serve/httpapi"
 	"example.com/levee/internal/world/radiohost"
 )
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/pages"
 	"example.com/levee/internal/proto/message"

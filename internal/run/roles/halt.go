@@ -5,7 +5,7 @@ import (
 	"os"
 	"time"
 
-	"example.com/levee/internal/node/daemon"
+	"example.com/levee/internal/daemon"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/roster"
 )

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/levee/internal/node/daemon"
+	"example.com/levee/internal/daemon"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/node/daemon"
+	"example.com/levee/internal/daemon"
 	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/radiohost"

@@ -6,14 +6,14 @@ import (
 	"sync"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/daemon"
-	"example.com/levee/internal/node/salvage"
-	"example.com/levee/internal/node/transport"
+	"example.com/levee/internal/daemon"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/run/cluster"
+	"example.com/levee/internal/storage/salvage"
 	"example.com/levee/internal/world/radiohost"
 )
 

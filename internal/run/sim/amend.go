@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/query"
-	"example.com/levee/internal/node/storage"
+	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/storage"
 	"example.com/levee/internal/world/fault"
 	"example.com/levee/internal/world/truth"
 )

@@ -8,10 +8,10 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
-	"example.com/levee/internal/node/control"
-	"example.com/levee/internal/node/control/clock"
-	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/shard/clock"
+	"example.com/levee/internal/shard/control"
 )
 
 // startLoad begins the scenario's queries once every shard can answer.

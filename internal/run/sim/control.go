@@ -4,12 +4,12 @@ import (
 	"log/slog"
 	"time"
 
-	"example.com/levee/internal/node/control"
-	"example.com/levee/internal/node/control/clock"
-	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
+	"example.com/levee/internal/shard/clock"
+	"example.com/levee/internal/shard/control"
 )
 
 // controlHost runs a control node on the process's own clock. It is the

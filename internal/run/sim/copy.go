@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/shard/control"
 )
 
 // copyStep is how often a copy moves on.

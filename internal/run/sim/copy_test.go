@@ -10,10 +10,10 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
-	"example.com/levee/internal/node/control"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/run/sim"
+	"example.com/levee/internal/shard/control"
 )
 
 // Control 1 starts empty at 61 s. In the end it must answer as its twin did.

@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/judge/loadgen"
-	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/node/control"
+	"example.com/levee/internal/shard/control"
 )
 
 // SendTo is Send for a client that stays with one control process.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/availability"
+	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/platform/known"
 )
 

@@ -5,11 +5,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/levee/internal/node/storage"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/storage"
 	"example.com/levee/internal/world/fault"
 	"example.com/levee/internal/world/radiosim"
 	"example.com/levee/internal/world/scenario"

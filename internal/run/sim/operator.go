@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/judge/loadgen"
-	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/node/control/clock"
-	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/shard/clock"
+	"example.com/levee/internal/shard/office"
 	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/simulated"
 )

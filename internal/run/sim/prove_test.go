@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/control"
-	"example.com/levee/internal/node/control/view"
-	"example.com/levee/internal/node/proof"
-	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/ledger/proof"
+	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/shard/control"
+	"example.com/levee/internal/shard/view"
 )
 
 // ProveAndVerify has a replica prove its answer to a query within one shard,

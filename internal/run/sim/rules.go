@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/proto/revision"
 )
 

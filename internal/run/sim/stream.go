@@ -4,7 +4,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/judge/loadgen"
-	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/roster"
 )
 

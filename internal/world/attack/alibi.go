@@ -3,9 +3,9 @@ package attack
 import (
 	"slices"
 
-	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/sensor/routing"
 )
 
 // alibi drops a report behind the honest sensor's back. That sensor picks a next

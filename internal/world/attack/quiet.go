@@ -4,10 +4,10 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/levee/internal/node/control/detect"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/shard/detect"
 )
 
 // cover keeps MaskQuietly just under the detector. The detector compares the

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/sensor/routing"
 )
 
 // badSpell is how long after a failed frame a captured sensor takes its link to be bad.

@@ -3,11 +3,11 @@ package attack
 import (
 	"slices"
 
-	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/sensor/routing"
 	"example.com/levee/internal/world/chance"
 )
 

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/alarm"
-	"example.com/levee/internal/node/control/office"
-	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/shard/office"
 	"example.com/levee/internal/world/scenario"
 )
 

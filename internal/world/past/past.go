@@ -8,9 +8,9 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/levee/internal/node/sensor"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/sensor"
 	"example.com/levee/internal/world/chance"
 	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/scenario"

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/availability"
-	"example.com/levee/internal/node/ledger"
-	"example.com/levee/internal/node/query"
+	"example.com/levee/internal/ledger"
+	"example.com/levee/internal/ledger/availability"
+	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/roster"

@@ -4,11 +4,11 @@ import (
 	"context"
 	"runtime"
 
-	"example.com/levee/internal/node/control/catalog"
-	"example.com/levee/internal/node/control/office"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/shard/catalog"
+	"example.com/levee/internal/shard/office"
 )
 
 // One job seals about jobReadings readings, of at most jobWidth subregions.

@@ -3,11 +3,11 @@ package radiohost
 import (
 	"slices"
 
-	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/sensor/routing"
 )
 
 // Waking a storage process costs far more than what it does with a frame, and with most it does nothing

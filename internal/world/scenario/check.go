@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/danger"
+	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/radiosim"
 )

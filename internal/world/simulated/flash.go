@@ -3,9 +3,9 @@ package simulated
 import (
 	"time"
 
-	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/sensor/flash"
 	"example.com/levee/internal/world/chance"
 )
 

@@ -3,12 +3,12 @@ package simulated
 import (
 	"math"
 
-	"example.com/levee/internal/node/flash"
-	"example.com/levee/internal/node/sensor"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/sensor"
+	"example.com/levee/internal/sensor/flash"
 	"example.com/levee/internal/world/chance"
 	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/truth"

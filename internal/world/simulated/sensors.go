@@ -3,11 +3,11 @@ package simulated
 import (
 	"time"
 
-	"example.com/levee/internal/node/flash"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/sensor/flash"
 	"example.com/levee/internal/world/agenda"
 	"example.com/levee/internal/world/radiosim"
 	"example.com/levee/internal/world/scenario"

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/node/storage"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/storage"
 	"example.com/levee/internal/world/attack"
 	"example.com/levee/internal/world/fault"
 )

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/sensor/routing"
 	"example.com/levee/internal/world/truth"
 )
 

@@ -5,10 +5,10 @@
 package simulated
 
 import (
-	"example.com/levee/internal/node/routing"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
+	"example.com/levee/internal/sensor/routing"
 	"example.com/levee/internal/world/attack"
 	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/radiosim"

@@ -10,7 +10,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
-	"example.com/levee/internal/node/proof"
+	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/past"
 )

@@ -1,0 +1,342 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/ledger/availability"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
+	"example.com/levee/internal/shard/view"
+)
+
+// A missed slot says something about a sensor only if this process would have
+// heard it. A subregion is audible while its own node listens.
+
+const (
+	// relayRecovery is the window of a sensor's transmit budget. One that has spent it relays again by then.
+	relayRecovery = 5 * time.Minute
+	// Audible spells, however short, are as good as an unbroken one if they add up to brokenListening times as long.
+	// Otherwise a captured node could mute every silence around it, by failing for a moment in each minute.
+	brokenListening = 2
+	// A node in a crash loop logs in only some of its lives, but that hears each living sensor within loopExcuses.
+	// One that has not been seen to listen for loopBreak is simply out.
+	loopExcuses, loopBreak = 10 * time.Minute, time.Minute
+)
+
+// audibility is when a subregion was last inaudible.
+type audibility struct {
+	health
+	// looked is when it was last observed, and lookedOn the date then.
+	looked, lookedOn roster.Time
+	// regained is the end of the latest spell in which whole reports can have been lost.
+	regained roster.Time
+	// deaf is when the node last did not listen at all, as opposed to having a log that is not read yet.
+	deaf roster.Time
+	// quiet is the latest spell in which the node heard no sensor, and radioCut the end of the latest that was too long for a lull.
+	quiet    alarm.Span
+	radioCut roster.Time
+	// listening is the latest audible spells, the oldest first. They add up to little more than enough to judge by.
+	listening []alarm.Span
+	// looping is from the first to the last look at which nothing but a crash loop kept it inaudible. It is zero once that is over.
+	looping alarm.Span
+}
+
+func (e *audibility) noteLoop(now roster.Time, looping bool) {
+	if now.Sub(e.looping.To).Abs() > loopBreak {
+		e.looping = alarm.Span{}
+	}
+	if looping {
+		e.looping = alarm.Span{From: cmp.Or(e.looping.From, now), To: now}
+	}
+}
+
+func (e *audibility) noteQuiet(plan *roster.Plan, date roster.Time) {
+	if e.quiet.To != e.lookedOn {
+		e.quiet.From = date
+	}
+	if e.quiet.To = date; date.Sub(e.quiet.From) >= plan.Period/2 {
+		e.radioCut = date
+	}
+}
+
+// loopedLong reports whether a crash loop has lasted for longer than it excuses a silence.
+func (e *audibility) loopedLong(plan *roster.Plan) bool {
+	return e.looping.To.Sub(e.looping.From) >= loopPatience(plan)
+}
+
+func loopPatience(plan *roster.Plan) time.Duration { return max(loopExcuses, 2*plan.Period+plan.Lag) }
+
+// listen adds the time between two looks.
+func (e *audibility) listen(from, to roster.Time, enough time.Duration) {
+	if n := len(e.listening); n > 0 && e.listening[n-1].To == from {
+		e.listening[n-1].To = to
+	} else {
+		e.listening = append(e.listening, alarm.Span{From: from, To: to})
+	}
+	since := e.listenedSince(enough)
+	e.listening = slices.DeleteFunc(e.listening, func(s alarm.Span) bool { return s.To < since })
+}
+
+// listenedSince returns the latest time since which the audible spells add up to so long, or 0.
+func (e *audibility) listenedSince(enough time.Duration) roster.Time {
+	for _, s := range slices.Backward(e.listening) {
+		if enough -= s.To.Sub(s.From); enough <= 0 {
+			return s.From.Add(-enough)
+		}
+	}
+	return 0
+}
+
+// listens reports whether what a storage node hears has been read. One that hears
+// nothing still listens, since that may be because every sensor has drowned. So does one with no backup: it only acknowledges nothing.
+func listens(r availability.Reason) bool {
+	return r == availability.Available || r == availability.RadioCut || r == availability.NoBackup
+}
+
+// audible reports whether a followed subregion is, as of the latest replies. Those say nothing of
+// later slots, and an overloaded process may wait for the next for longer than two short periods.
+func (w *Watcher) audible(sub *view.Subregion) bool {
+	return listens(w.host.Condition(sub)) && !w.loopsUnaided(sub) && !sub.Holders[0].SilentFor(w.clock.Steady(), w.replyLasts())
+}
+
+// loopsUnaided reports whether a subregion's node keeps restarting while a neighbour does too, is down, or has no room for its reports. Otherwise it
+// stays audible: its neighbours log what it does not, and a captured one could otherwise mute a silence.
+func (w *Watcher) loopsUnaided(sub *view.Subregion) bool {
+	loops := func(node view.Node) bool { return node.KeepsRestarting(w.clock.Steady()) }
+	return loops(sub.Primary()) &&
+		(detourLoad(w.density(), sub.Index) > patientLoad || slices.ContainsFunc(sub.Holders[1:], func(h view.Holder) bool { return h.Node().Down() || loops(h.Node()) }))
+}
+
+func (w *Watcher) replyLasts() time.Duration { return max(steady.Lapse, w.plan.Lag) }
+
+// neighboursListen asks for all of them, since each is too far for half of a subregion's sensors.
+func (w *Watcher) neighboursListen(sub *view.Subregion) bool {
+	for s := range w.plan.Widen(roster.Span{First: sub.Index, Last: sub.Index}, 1).All {
+		if s != sub.Index && w.layout.Followed.Contains(s) && !w.audible(w.layout.Subregion(s)) {
+			return false
+		}
+	}
+	return true
+}
+
+// WatchAudible must be called once a heartbeat for each followed subregion.
+func (w *Watcher) WatchAudible(sub *view.Subregion) {
+	now, e := w.clock.Now(), &w.states.Of(sub).audibility
+	condition, loops := w.host.Condition(sub), w.loopsUnaided(sub)
+	if !listens(condition) && condition != availability.LogUnread || loops {
+		e.deaf = now
+	}
+	e.noteLoop(now, loops && listens(condition))
+	if condition == availability.RadioCut {
+		e.noteQuiet(w.plan, w.clock.Date())
+	}
+	heldUp := max(w.plan.Period, steady.Lapse) // a period can be as short as the time between two looks
+	switch {
+	// Sensors resend for longer than downAfter, and a log that is soon read has lost nothing. While this process was held up, anything may have happened.
+	case e.outFor(now, view.DownAfter) && e.deaf >= e.since, e.outFor(now, stuckAfter), e.looked == 0, now.Sub(e.looked) > heldUp:
+		e.regained = now
+	case w.clock.Date().Sub(e.lookedOn) > heldUp: // the date had gone back by mistake, and regained with it
+		e.regained = now
+	case e.well:
+		date := w.clock.Date()
+		e.listen(min(e.lookedOn, date), date, brokenListening*(max(relayRecovery, 2*w.plan.Period)+w.plan.Lag))
+	}
+	e.lookedOn = w.clock.Date()
+	e.regained = min(e.regained, w.clock.Date()) // it is held against the readings' dates
+	e.observe(now, w.audible(sub))
+	e.looked = now
+}
+
+// strained reports whether a followed subregion's sensors may be resending what an outage held
+// up. Their backlog takes about as long to drain as it took to fill, or three times that after an overloaded detour.
+func (w *Watcher) strained(sub *view.Subregion) bool { return w.strainedSince(sub, w.clock.Date()) }
+
+func (w *Watcher) strainedSince(sub *view.Subregion, since roster.Time) bool {
+	times := time.Duration(1)
+	if detourLoad(w.density(), sub.Index) > promptLoad {
+		times = 3
+	}
+	return w.states.Of(sub).health.outFor(w.clock.Now(), view.DownAfter) || slices.ContainsFunc(sub.Alarms.OfKind(api.NodeDown), func(e alarm.Episode) bool {
+		return e.Open() || since.Sub(e.Closed) < times*e.Closed.Sub(e.Opened)
+	})
+}
+
+// undisturbed reports whether a subregion's node is well, and no outage of it can have held up readings that were taken since a time.
+func (w *Watcher) undisturbed(s int, since roster.Time) bool {
+	if !w.layout.Followed.Contains(s) {
+		return false
+	}
+	sub := w.layout.Subregion(s)
+	return w.sees(sub) && w.host.Condition(sub) == availability.Available && !w.strainedSince(sub, since)
+}
+
+// downSince returns when the `node-down` opened that a subregion had at some time, or 0.
+func (w *Watcher) downSince(s int, at roster.Time) roster.Time {
+	if w.layout.Followed.Contains(s) {
+		for _, e := range slices.Backward(w.layout.Subregion(s).Alarms.OfKind(api.NodeDown)) {
+			if e.Opened <= at && (e.Open() || at <= e.Closed) {
+				return e.Opened
+			}
+		}
+	}
+	return 0
+}
+
+// certainty is how much a sensor's silence says.
+type certainty int
+
+const (
+	// unheard: it may have walked into an inaudible subregion, or has not been audible again for two slots.
+	unheard certainty = iota
+	// doubtful: relays that an outage has worn out may be refusing its reports.
+	doubtful
+	// missing: it would be unheard, but where it was last heard has listened for it for long. To wait for an outage next door to end could hide a breach for hours.
+	missing
+	certain
+)
+
+// hearing is what outages there have been around one owned subregion, as of one moment.
+type hearing struct {
+	plan   *roster.Plan
+	now    roster.Time
+	around roster.Span
+	// regained, strained and audibilities cover around. A subregion that is inaudible counts as regained just now.
+	regained     []roster.Time
+	strained     []bool
+	audibilities []*audibility
+}
+
+func (w *Watcher) hearing(s int) *hearing {
+	h := &hearing{plan: w.plan, now: w.clock.Date(), around: w.plan.LogsOf(roster.Span{First: s, Last: s})}
+	for other := range h.around.All {
+		sub := w.layout.Subregion(other)
+		regained := w.states.Of(sub).audibility.regained
+		if !w.audible(sub) {
+			regained = h.now
+		}
+		h.regained, h.strained = append(h.regained, regained), append(h.strained, w.strained(sub))
+		h.audibilities = append(h.audibilities, &w.states.Of(sub).audibility)
+	}
+	return h
+}
+
+// judge says what the silence of a sensor, last heard in that subregion, means.
+func (h *hearing) judge(sensor api.Sensor) certainty {
+	places, heard := h.plan.Around(sensor.Home), h.lastHeard(sensor)
+	if sensor.LastHeard != nil {
+		// A node also hears the nearer half of each neighbour's subregion. So a sensor that walks
+		// towards an outage is heard until it is well inside, unless it was unheard from the first.
+		places = h.walk(sensor, 2*h.plan.Period, h.plan.Length/2)
+		if h.regainedIn(places) > heard || h.mayHaveLeftUnseen(sensor) {
+			places = h.walk(sensor, h.now.Sub(heard), 0)
+		}
+	}
+	since := h.regainedIn(places)
+	// Reports for a node that is out are relayed through its backups' subregions, where others roam.
+	relays := h.plan.Widen(places, roster.StorageReach)
+	switch {
+	case h.now.Sub(since) < h.twoSlots() && !h.inSpells(places, heard, h.twoSlots()):
+		if h.listenedFor(sensor) {
+			return missing
+		}
+		return unheard
+	case h.now.Sub(max(since, heard)) < h.patience() && slices.Contains(cover(h.strained, h.around, relays), true) && !h.inSpells(places, heard, h.patience()):
+		return doubtful
+	}
+	return certain
+}
+
+// addDead adds to the dead those of some lost sensors that no trouble of their own node can account for.
+func (h *hearing) addDead(dead, lost []api.Sensor) []api.Sensor {
+	all := slices.Clone(dead)
+	for _, s := range lost {
+		if listed(s, dead) || h.behindCutRadio(s) {
+			continue
+		}
+		if c := h.judge(s); c == certain || c == doubtful && h.lastHeard(s) > h.regainedIn(roster.Span{First: s.Subregion, Last: s.Subregion}) {
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+// behindCutRadio reports whether a cut of its node's radio may account for a sensor's silence. That raises an alarm like a drowning, but
+// the unheard may all be taking readings. Each of the living is heard within a period of the repair.
+func (h *hearing) behindCutRadio(sensor api.Sensor) bool {
+	return slices.ContainsFunc(cover(h.audibilities, h.around, roster.Span{First: sensor.Subregion, Last: sensor.Subregion}), func(e *audibility) bool {
+		return e.radioCut > h.lastHeard(sensor) && h.now.Sub(e.radioCut) < h.plan.Period+h.plan.Lag
+	})
+}
+
+// mayHaveLeftUnseen reports whether a sensor was about to enter a subregion that has been inaudible since, and whose reports take no detour
+// to the node that it left. That is so where the levee has grown. Only witnesses tell of such a crossing, and one is too few to rely on.
+func (h *hearing) mayHaveLeftUnseen(sensor api.Sensor) bool {
+	if h.plan.Witnesses > 1 {
+		return false
+	}
+	for s := range h.walk(sensor, 2*h.plan.Period, h.plan.Range).All {
+		if !slices.Contains(h.plan.Holders(s), sensor.Subregion) && h.regainedIn(roster.Span{First: min(s, sensor.Subregion), Last: max(s, sensor.Subregion)}) > h.lastHeard(sensor) {
+			return true
+		}
+	}
+	return false
+}
+
+// inSpells reports whether each of some places has been audible since a time, in spells that are as good as an unbroken one of so long.
+func (h *hearing) inSpells(places roster.Span, since roster.Time, d time.Duration) bool {
+	return !slices.ContainsFunc(cover(h.audibilities, h.around, places), func(e *audibility) bool { return e.listenedSince(brokenListening*d) <= since })
+}
+
+// listenedFor reports whether the subregion where a sensor was last heard has listened since for as long as worn relays take to recover, or a crash loop to hear it.
+func (h *hearing) listenedFor(sensor api.Sensor) bool {
+	own, heard, long := roster.Span{First: sensor.Subregion, Last: sensor.Subregion}, h.lastHeard(sensor), h.patience()
+	loopedLong := func(e *audibility) bool { return e.loopedLong(h.plan) }
+	inLoop := slices.ContainsFunc(cover(h.audibilities, h.around, own), loopedLong) && h.now.Sub(heard) >= loopPatience(h.plan)
+	return sensor.LastHeard != nil && (h.now.Sub(max(h.regainedIn(own), heard)) >= long || h.inSpells(own, heard, long) || inLoop)
+}
+
+// patience is the longest that an outage next door excuses a silence.
+func (h *hearing) patience() time.Duration { return max(relayRecovery, h.twoSlots()) }
+
+func (h *hearing) twoSlots() time.Duration { return 2*h.plan.Period + h.plan.Lag }
+
+// lastHeard gives the start of its first period for a sensor that has never been heard.
+func (h *hearing) lastHeard(sensor api.Sensor) roster.Time {
+	if sensor.LastHeard == nil {
+		return h.plan.PeriodStart(h.plan.FirstPeriod(roster.SensorID(sensor.Sensor)))
+	}
+	return roster.TimeOf(sensor.LastHeard.UTC())
+}
+
+// regainedBeside returns when a neighbour of subregion s was last inaudible.
+func (h *hearing) regainedBeside(s int) (since roster.Time) {
+	for other := range h.plan.Widen(roster.Span{First: s, Last: s}, 1).All {
+		if other != s {
+			since = max(since, h.regained[other-h.around.First])
+		}
+	}
+	return since
+}
+
+// walk returns the subregions that a sensor can reach in some time, and enter by more than so many metres.
+func (h *hearing) walk(sensor api.Sensor, d time.Duration, depth float64) roster.Span {
+	// The range allows for a position that is known only roughly.
+	far, territory := max(0, h.plan.TopSpeed*d.Seconds()+h.plan.Range-depth), h.plan.Around(sensor.Home)
+	return roster.Span{
+		First: min(sensor.Subregion, max(territory.First, h.plan.SubregionAt(sensor.X-far))),
+		Last:  max(sensor.Subregion, min(territory.Last, h.plan.SubregionAt(sensor.X+far))),
+	}
+}
+
+func (h *hearing) regainedIn(places roster.Span) roster.Time {
+	return slices.Max(cover(h.regained, h.around, places))
+}
+
+// cover returns the items for the wanted subregions, out of a list for all. The two must overlap.
+func cover[T any](list []T, all, wanted roster.Span) []T {
+	return list[max(0, wanted.First-all.First):min(len(list), wanted.Last-all.First+1)]
+}

@@ -1,0 +1,94 @@
+package watch
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/danger"
+)
+
+// A rule that stands is known by its contents, which its Raise has. So no edit of the rules can close, lower or raise an alarm.
+
+// stand is a rule that holds an episode open, and its last Raise.
+type stand struct {
+	rule *danger.Rule
+	open *alarm.Episode
+	last *alarm.Event
+}
+
+// causeOf puts a rule's contents into words. Its description rounds the share, and leaves out a rise's count.
+func causeOf(r *danger.Rule) string { return fmt.Sprint(r.Description(), " ", r.Share, " ", r.Count) }
+
+func levelOf(r *danger.Rule) int { return alarm.DangerExtent(r.Level, nil).Level }
+
+// gravestFirst orders rules so that the asks of each can cover those that follow.
+func gravestFirst(rules []*danger.Rule) []*danger.Rule {
+	return slices.SortedStableFunc(slices.Values(rules), func(a, b *danger.Rule) int { return cmp.Compare(levelOf(b), levelOf(a)) })
+}
+
+func hasRule(rules []*danger.Rule, r *danger.Rule) bool {
+	return slices.ContainsFunc(rules, func(o *danger.Rule) bool { return danger.Same(o.Threshold, r.Threshold) })
+}
+
+// openDanger returns the subregion's episode that was raised on time and still stands, or nil.
+func (o *dangerMonitor) openDanger(s int) *alarm.Episode {
+	if last := o.logOf(s).Latest(api.Danger); last != nil && last.Open() {
+		return last
+	}
+	return nil
+}
+
+// standing returns the rules that stand in a subregion, in force or not.
+func (o *dangerMonitor) standing(s int) (all []stand) {
+	open := o.openDanger(s)
+	if open == nil {
+		return nil
+	}
+	for _, f := range open.Standing {
+		last := open.LastRaise(f.Cause)
+		if t := o.judgedBy(s, last); t != nil {
+			if r, err := danger.Restore(o.plan, api.Rule{Name: cmp.Or(f.Name, f.Cause), Threshold: *t}); err == nil {
+				all = append(all, stand{r, open, last})
+			}
+		}
+	}
+	return all
+}
+
+// standsAs returns how a rule stands in a subregion, or nil.
+func (o *dangerMonitor) standsAs(s int, r *danger.Rule) *stand {
+	if open := o.openDanger(s); open != nil {
+		for _, f := range open.Standing {
+			last := open.LastRaise(f.Cause)
+			if t := o.judgedBy(s, last); t != nil && danger.Same(*t, r.Threshold) {
+				return &stand{r, open, last}
+			}
+		}
+	}
+	return nil
+}
+
+// judgedBy returns the rule of a Raise, or nil. An earlier release's is looked up in the edition that it names.
+func (o *dangerMonitor) judgedBy(s int, ev *alarm.Event) *api.Threshold {
+	if ev.Measure == nil {
+		return nil
+	} else if ev.Measure.Rule != nil {
+		return ev.Measure.Rule
+	}
+	for _, r := range o.rules.asOf(ev.Measure.Rules).In(s) {
+		if r.Name == ev.Cause {
+			return &r.Threshold
+		}
+	}
+	return nil
+}
+
+// follows reports whether a rule watches the growth of the danger that a Raise has shown. That is its own, or one of its class whose rule has been taken away.
+func (o *dangerMonitor) follows(s int, inForce []*danger.Rule, r *danger.Rule, ev *alarm.Event) bool {
+	t := o.judgedBy(s, ev)
+	return t != nil && danger.SameClass(*t, r.Threshold) &&
+		(danger.Same(*t, r.Threshold) || !slices.ContainsFunc(inForce, func(o *danger.Rule) bool { return danger.Same(*t, o.Threshold) }))
+}

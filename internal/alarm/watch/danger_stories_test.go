@@ -1,0 +1,129 @@
+package watch
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/danger"
+	"example.com/levee/internal/ledger"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/shard/parttest"
+)
+
+// water is some cells of subregion 2 that read so much for some periods.
+type water struct {
+	first, last roster.Period
+	west, east  int
+	kPa         float64
+}
+
+// touches reports whether two waters are close enough, in time and in place, to pass for one.
+func (w water) touches(o water) bool {
+	const periods, cells = 8, 52
+	return (w.kPa > 50) == (o.kPa > 50) && w.first <= o.last+periods && o.first <= w.last+periods && w.west <= o.east+cells && o.west <= w.east+cells
+}
+
+// storyRules are lists between which an operator edits. Under each, every water meets a rule.
+func storyRules(random *rand.Rand) []api.Rule {
+	level := func() api.Level { return []api.Level{api.LevelWarning, api.LevelAction}[random.IntN(2)] }
+	name := func(i int) string { return fmt.Sprint(random.IntN(2), "-", i) }
+	return []api.Rule{
+		{Name: name(0), Threshold: api.Threshold{Level: level(), Above: new(85.0 + 5*float64(random.IntN(2))), Count: 6 + random.IntN(3), Share: 0.25, Within: 50}},
+		{Name: name(1), Threshold: api.Threshold{Level: level(), Above: new(90.0), Count: 20, Share: 0.3, Over: api.Duration(time.Minute)}},
+		{Name: name(2), Threshold: api.Threshold{Level: level(), Below: new(20.0), Count: 5 + random.IntN(3)}},
+		{Name: name(3), Threshold: api.Threshold{Level: level(), Rise: new(15.0)}},
+	}[:3+random.IntN(2)]
+}
+
+// asksShown returns all that subregion 2's dangers have called for attention to.
+func (r *rig) asksShown() (all []danger.Ask) {
+	for _, e := range r.Sub.Alarms.Episodes() {
+		for _, a := range e.Asks {
+			all = append(all, a.Shows...)
+		}
+	}
+	return all
+}
+
+// Each story has boils, floods and low pressures. Half of its readings are up to an hour late, and the process restarts and has its rules edited.
+func TestRandomStoriesLeaveNothingUncovered(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			const first, last = 60, 220
+			random := rand.New(rand.NewPCG(seed, 1))
+			r := newRig(t, func(c *roster.Config) {
+				c.Period, c.Reach, c.Sensors, c.Danger = 30*time.Second, 0, []int{2, 2, 100, 2, 2}, storyRules(random)
+			})
+			var waters []water
+			for range 3 + random.IntN(5) {
+				w := water{first: first + roster.Period(random.IntN(last-first-20)), west: random.IntN(226), kPa: []float64{10, 100, 110, 170, 300}[random.IntN(5)]}
+				if w.last, w.east = min(last, w.first+6+roster.Period(random.IntN(1<<random.IntN(8)))), w.west+30; random.IntN(4) == 0 {
+					w.west, w.east = 0, 255
+				}
+				waters = append(waters, w)
+			}
+			sensors := slices.DeleteFunc(slices.Clone(r.Plan.Members(2)[:100]), func(id roster.SensorID) bool { return r.Plan.Kind(id) != roster.Pressure })
+			arrives, delays := map[roster.Period][]*report.Report{}, map[[2]int]int{}
+			for p := roster.Period(first); p < last+160; p++ {
+				for i, id := range sensors {
+					rep := parttest.Reading(id, p)
+					rep.Subregion, rep.X, rep.Value = 2, uint8(i*255/len(sensors)), roster.ValueOf(50)
+					for _, w := range waters {
+						if w.first <= p && p <= w.last && w.west <= int(rep.X) && int(rep.X) <= w.east {
+							rep.Value = roster.ValueOf(w.kPa * (1 + random.Float64()/10))
+						}
+					}
+					piece := [2]int{int(p) / 7, i / 13}
+					if _, drawn := delays[piece]; !drawn && p <= last {
+						delays[piece] = random.IntN(2) * random.IntN(120)
+					}
+					arrives[p+roster.Period(delays[piece])] = append(arrives[p+roster.Period(delays[piece])], rep)
+				}
+				r.At(r.Plan.PeriodStart(p+1) - 1)
+				for some := range slices.Chunk(arrives[p], 100) {
+					r.Report(some...)
+				}
+				switch now := r.Now(); random.IntN(60) {
+				case 0:
+					r.stopAndStart()
+					r.At(now)
+				case 1:
+					r.editRules(storyRules(random)...)
+				}
+				r.look()
+			}
+
+			o, all := &r.watcher.danger, alarm.Span{From: r.Plan.PeriodStart(first), To: r.Plan.PeriodStart(last + 10)}
+			o.rules.during(all.From, all.To, roster.Never, func(e *edition, _, from, to roster.Time) {
+				for _, rule := range e.In(2) {
+					if asks, _ := rule.Uncovered(o.caseOf(evaluation{subregion: 2, seen: o.evidenceOf(2)}, e, rule, all), from, to); asks != nil {
+						t.Errorf("of %+v, this is left: %+v", waters, asks)
+					}
+				}
+			})
+			// This owes nothing to the rule for asking: a water that stands apart from all that began before it has an ask of its own.
+			for _, w := range waters {
+				during := alarm.Span{From: r.Plan.PeriodStart(w.first), To: r.Plan.PeriodStart(w.last + 5)}
+				if len(slices.DeleteFunc(slices.Clone(waters), func(o water) bool {
+					return !w.touches(o) && !w.touches(water{o.first, o.last, o.west, o.east, w.kPa}) // the other kind may have drowned it out
+				})) == 1 && !slices.ContainsFunc(r.asksShown(), func(a danger.Ask) bool {
+					return during.Has(a.At) && (a.Rule.Below != nil) == (w.kPa < 50) && a.Strips>>((w.west+w.east)/2*20/256)&1 != 0
+				}) {
+					t.Errorf("of %+v, nobody was asked about %+v", waters, w)
+				}
+			}
+			before := r.dangerAsks()
+			r.Ledger.List(ledger.Arrived, 2, first, last)
+			if r.lookFor(2 * time.Minute); r.dangerAsks() != before {
+				t.Errorf("judged once more, %+v ask %d more times", waters, r.dangerAsks()-before)
+			}
+		})
+	}
+}

@@ -1,0 +1,36 @@
+package watch
+
+import (
+	"strings"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/shard/view"
+)
+
+// WatchReplicas must be called once a heartbeat. It takes over from those that are out, and ends the alarms of those that have been removed.
+func (w *Watcher) WatchReplicas() {
+	w.keepVigil()
+	for _, index := range w.plan.EverIn(w.plan.Serves(w.index)) {
+		removed, other := !w.plan.HasControl(index), w.controls[index]
+		for _, sub := range w.layout.OwnedSubregions() {
+			switch {
+			case removed && w.process.Ready():
+				w.endAllOf(sub, message.ControlAddr(index).String())
+			case !removed && other != nil && other.outFor(w.clock.Now(), view.DownAfter):
+				sub.Alarms.Insist(w.clock.Date())
+			}
+		}
+	}
+}
+
+// endAllOf ends the troubles that only one control process would: its own, and those of the segments as it has found them.
+func (w *Watcher) endAllOf(sub *view.Subregion, process string) {
+	for _, e := range sub.Alarms.Open() {
+		for _, f := range e.Standing {
+			if f.Process == process || f.Kind == api.Disk && strings.HasSuffix(f.Cause, " at "+process) {
+				w.office.End(sub, f.Kind, f.Cause)
+			}
+		}
+	}
+}

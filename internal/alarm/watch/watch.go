@@ -1,0 +1,126 @@
+package watch
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/danger"
+	"example.com/levee/internal/ledger"
+	"example.com/levee/internal/ledger/availability"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
+	"example.com/levee/internal/shard/detect"
+	"example.com/levee/internal/shard/view"
+)
+
+// Host is what a Watcher needs of its process.
+type Host interface {
+	// Locker is the process's lock. Only the work that JudgePast sets aside takes it.
+	sync.Locker
+	// Condition returns what the latest replies say of a subregion's storage, leaving out claims of a moment.
+	Condition(*view.Subregion) availability.Reason
+	// Facts returns all that bears on its availability.
+	Facts(*view.Subregion) availability.Facts
+	// Judges reports whether its readings are held against the danger rules yet, and whether only the present is.
+	Judges(*view.Subregion) (judges, presentOnly bool)
+	// ReadFrom returns the period from which on no segment that bears on the danger in a subregion is still to come.
+	ReadFrom(s int) roster.Period
+	HasLostSegments(*view.Subregion) bool
+	// Checkpoint saves the ledger.
+	Checkpoint()
+	// PeerHeardAt returns when another control process was last heard on a link, or 0.
+	PeerHeardAt(index int) steady.Time
+	// ReplicaWatched reports whether a replica has lately said that its Watched is so long.
+	ReplicaWatched(time.Duration) bool
+	// KnownToBePoor reports whether the process has lately found its own links worse than a replica's. MayBePoor is also true while that is in doubt.
+	KnownToBePoor() bool
+	MayBePoor() bool
+	// SeenBetter reports whether a late replica, whose probes do better, still says that a storage node answers it.
+	SeenBetter(s int) bool
+	// LostInView reports whether a storage node has answered since the process last started, woke or was cut off, and then long not.
+	LostInView(*view.Subregion) bool
+	// SeemsLossy reports whether the process's replicas are late or silent, and it loses many probes of the nodes that answer.
+	SeemsLossy() bool
+	// LimpsAt returns where a replica stands, if it is known to be limping, and otherwise nothing.
+	LimpsAt(index int) string
+	// OtherRelease says why a process is refused, if that is for its release.
+	OtherRelease(message.Addr) string
+}
+
+// Office files its alarms.
+type Office interface {
+	AwaitedSync() uint64
+	Raise(*view.Subregion, alarm.Finding)
+	End(sub *view.Subregion, kind api.AlarmKind, cause string)
+	EndAfter(sub *view.Subregion, kind api.AlarmKind, cause string, hold time.Duration)
+	RecordEvent(*view.Subregion, *alarm.Event)
+	RestoredBefore(roster.Time) roster.Time
+}
+
+// Watcher raises and ends the alarms about processes, sensors and floods.
+type Watcher struct {
+	plan      *roster.Plan
+	index     int
+	clock     view.Clock
+	process   view.Process
+	layout    *view.Layout
+	ledger    *ledger.Ledger
+	revisions *revision.Book
+	detector  *detect.Detector
+	office    Office
+	host      Host
+
+	census     *census
+	danger     dangerMonitor
+	states     view.Table[subregionState]
+	starvation starvation
+	vigil      vigil
+	// reported is the ledger's NewestReported, which is too costly to ask for each subregion. It last changed at reportedAt, and is good until reportedUntil.
+	reported                  roster.Time
+	reportedAt, reportedUntil steady.Time
+	// vitals are this process's and those of the storage nodes that it answers for.
+	vitals map[message.Addr]api.Vitals
+	// awaitedSync is the office's, and has been for so many heartbeats. A pause of the process counts as one.
+	awaitedSync  uint64
+	diskStalled  atomic.Bool
+	awaitedBeats int
+	// controls are the other control processes that this one is told of, by index.
+	controls map[int]*controlHealth
+}
+
+// subregionState is the watcher's record of one subregion.
+type subregionState struct {
+	health     health
+	outage     outage
+	catchingUp catchingUp
+	faltering  faltering
+	audibility audibility
+	silence    silence
+	// restartsAtVitals is how often its node had restarted when it last sent vitals.
+	restartsAtVitals int
+}
+
+// New returns a watcher. It is given the danger rules with which the network began.
+func New(e view.Env, detector *detect.Detector, rules *danger.Book, o Office, host Host) *Watcher {
+	w := &Watcher{plan: e.Plan, index: e.Index, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger, revisions: e.Revisions, detector: detector,
+		office: o, host: host, states: view.NewTable[subregionState](e.Layout), vitals: map[message.Addr]api.Vitals{}, controls: map[int]*controlHealth{}}
+	w.census = &census{plan: e.Plan, ledger: e.Ledger, counts: map[int]datedCount{}}
+	w.danger = dangerMonitor{plan: e.Plan, ledger: e.Ledger, census: w.census, dead: w.deadIn, downSince: w.downSince, owned: e.Layout.Owned, calmSince: map[standingRule]calm{}, reviews: make([]review, e.Layout.Owned.Len()),
+		rules:    rulebook{plan: e.Plan, revisions: e.Revisions, editions: []edition{{Book: rules}}, retrials: retrials{disk: e.Disk, checkpoint: host.Checkpoint}},
+		readFrom: host.ReadFrom, undisturbed: w.undisturbed, restored: o.RestoredBefore,
+		logOf:  func(s int) *alarm.Log { return e.Layout.Subregion(s).Alarms },
+		record: func(s int, ev *alarm.Event) { o.RecordEvent(e.Layout.Subregion(s), ev) }}
+	return w
+}
+
+// sampledFacts is the host's Facts, with its Condition.
+func (w *Watcher) sampledFacts(sub *view.Subregion) availability.Facts {
+	facts := w.host.Facts(sub)
+	facts.Storage = w.host.Condition(sub)
+	return facts
+}

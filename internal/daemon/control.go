@@ -1,0 +1,308 @@
+package daemon
+
+import (
+	"context"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/net/transport"
+	"example.com/levee/internal/platform/bell"
+	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
+	"example.com/levee/internal/serve/console"
+	"example.com/levee/internal/serve/httpapi"
+	"example.com/levee/internal/shard/clock"
+	"example.com/levee/internal/shard/control"
+	"example.com/levee/internal/shard/local"
+)
+
+// ControlOptions is what a control daemon needs.
+type ControlOptions struct {
+	Process
+	Authority keys.Authority
+	// Now reads the wall clock. The node finds out whether it is right.
+	Now func() roster.Time
+	// Sharing is how many control processes the machine runs, or 0 if they are all of one shard.
+	Sharing int
+	// Copying, if set, is called when OpenControl begins to copy a replica's store, which can take minutes.
+	Copying func(from message.Addr, size int64)
+}
+
+// Control feeds a control node, which does its own locking.
+type Control struct {
+	process   Process
+	authority keys.Authority
+	now       func() roster.Time
+	// opened is closed once node is set, and started by Start.
+	opened, started chan struct{}
+	node            *control.Node
+	links           *transport.Links
+	board           *switchboard
+	// inboxes has one for each peer that is a storage node, and does not change.
+	inboxes map[message.Addr]*inbox
+	rush    rush
+	disk    *pebbledisk.Disk
+	timer   *bell.Timer[roster.Time]
+	lag     *lagMeter
+	makeWay func()
+	// released counts the queries that have their replies, and wait for a core.
+	released atomic.Int64
+}
+
+// enoughReleased keeps the cores busy while a burst of probes is on its way.
+const enoughReleased = 96
+
+// OpenControl opens the store and reads it. The caller then calls API and Start.
+func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) {
+	d := &Control{process: o.Process, authority: o.Authority, now: clock.KeepGoing(o.Now, steadyNow), opened: make(chan struct{}), started: make(chan struct{})}
+	if d.timer, err = bell.New(ctx, d.now, d.tick); err != nil {
+		return nil, err
+	}
+	if d.makeWay, err = bell.NewMakeWay(ctx); err != nil {
+		return nil, err
+	}
+	if d.board, err = newSwitchboard(ctx, d.peers()); err != nil {
+		return nil, err
+	}
+	d.inboxes = map[message.Addr]*inbox{}
+	for _, peer := range d.peers() {
+		if peer.Role == message.Storage {
+			d.inboxes[peer] = newInbox(func(frame []byte) { d.handle(peer, frame) }, d.followUp)
+			d.inboxes[peer].rush = &d.rush
+		}
+	}
+	d.links, err = o.Links(transport.Handler{Accept: d.acceptOnceStarted, Up: d.up, Receive: d.receive, Drained: d.drained, Down: d.down,
+		AcceptBulk: d.offersStore, Bulk: d.sendStore})
+	if err != nil {
+		return nil, err
+	}
+	copied, err := d.openStore(ctx, o.Copying)
+	if err != nil {
+		return nil, err
+	}
+	local.SealOldAddress(d.disk, o.Authority.SealWebhook, d.disk.Purge)
+	threads := newThreads(o.Sharing)
+	d.lag, err = newLagMeter(ctx, func() {
+		<-d.opened
+		threads.review()
+		d.followUp()
+	}, d.links.Behind)
+	if err != nil {
+		return nil, err
+	}
+	go limitMemory(ctx)
+	d.node, err = control.Open(d.now(), control.Options{
+		Plan: o.Plan, Index: o.Index, Authority: o.Authority, Public: o.Public, Revisions: o.Revisions,
+		Incarnation: newIncarnation(), Disk: d.disk, Origin: d.disk.Origin(), Out: d.board, Log: o.Log,
+		Wall: d.now, Monotonic: steadyNow, Grace: d.grace, Behind: d.behind, Swamped: d.swamped, Reopen: func() { go d.reopen() },
+		OtherRelease: d.links.OtherRelease, MachineOf: o.MachineOf,
+		Go: d.setAside, Unwritten: d.disk.Queued, FirstFetches: min(runtime.GOMAXPROCS(0), mostFetches),
+	})
+	if err != nil && copied {
+		d.disk.Damaged(err)
+	} else if err != nil {
+		return nil, err
+	}
+	d.node.Revisions.SaveAside(d.disk.InTurn) // the node takes revisions under its lock
+	close(d.opened)
+	return d, nil
+}
+
+// API returns the node's HTTP server. The options say who may call and where the
+// other control processes are; API fills in what concerns the node.
+func (d *Control) API(o httpapi.Options) (*httpapi.Server, error) {
+	o.Plan, o.Index, o.Log = d.process.Plan, d.process.Index, d.process.Log
+	o.Node, o.Authority, o.MakeWay = d.node, d.authority, d.makeWay
+	o.Wake, o.Released, o.Overload, o.Lags, o.Now = d.followUp, d.countReleased, d.lag.overload, d.lag.samples, d.now
+	o.Console = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { console.Handler(o.ControlURLs()...).ServeHTTP(w, r) })
+	return httpapi.New(o)
+}
+
+// Start takes calls, calls the later control processes, and sets the node going.
+func (d *Control) Start(ctx context.Context) {
+	close(d.started)
+	d.links.Start(slices.DeleteFunc(d.peers(), d.accept)...)
+	self := message.Addr{Role: message.Control, Index: d.process.Index}
+	go d.indexOldHistory(ctx)
+	go d.process.watchVitals(ctx, vitalsEvery, d.disk, func(v api.Vitals) {
+		d.node.TakeVitals(d.now(), self, v)
+		d.followUp()
+	})
+	d.process.followPlan(ctx, func(next *roster.Plan) {
+		if d.process.Plan.Becomes(next) {
+			return
+		}
+		for !d.node.MustReopen(d.now()) {
+			time.Sleep(100 * time.Millisecond)
+		}
+		d.reopen()
+	})
+	d.followUp()
+}
+
+// indexOldHistory ends at once, unless the store is from an earlier release. It takes a fifth of a core.
+func (d *Control) indexOldHistory(ctx context.Context) {
+	for began := time.Now(); ctx.Err() == nil && d.node.IndexOldHistory(); began = time.Now() {
+		time.Sleep(4 * time.Since(began))
+	}
+}
+
+// reopen has the program started again, under the latest plan.
+func (d *Control) reopen() {
+	plan := d.process.Plan
+	if d.process.Revisions != nil {
+		plan = d.process.Revisions.State().Plan(plan)
+		d.process.Revisions.SaveAgain()
+	}
+	d.process.Reopen(plan)
+}
+
+// Links returns the process's links, for calls of the caller's own.
+func (d *Control) Links() *transport.Links { return d.links }
+
+// EnrolledSpares returns the spare sensors that an operator has put to work.
+func (d *Control) EnrolledSpares() []roster.SensorID { return d.node.EnrolledSpares() }
+
+// Snapshot copies the store into a new folder.
+func (d *Control) Snapshot(dir string) error { return d.disk.Snapshot(dir) }
+
+// peers returns the storage nodes that the process reaches, and the control processes that it has links with.
+func (d *Control) peers() []message.Addr {
+	plan, self := d.process.Plan, d.process.Index
+	peers := message.Controls(plan.LinkedTo(self))
+	for s := range plan.Widen(plan.Followed(self), roster.StorageReach).All {
+		if plan.Reaches(self, s) {
+			peers = append(peers, message.StorageAddr(s))
+		}
+	}
+	return peers
+}
+
+// accept takes every peer but the later control processes, which this one dials.
+func (d *Control) accept(from message.Addr) bool {
+	return d.board.has(from) && (from.Role == message.Storage || from.Index < d.process.Index)
+}
+
+// acceptOnceStarted keeps a caller waiting for a moment, since one that is refused waits longer to call again.
+func (d *Control) acceptOnceStarted(from message.Addr) bool {
+	select {
+	case <-d.started:
+		return d.accept(from)
+	case <-time.After(steady.Stall):
+		return false
+	}
+}
+
+// AwaitReady returns once the node can answer. It also gives the storage nodes
+// a while to come up, so that the first answers are not needlessly unavailable.
+func (d *Control) AwaitReady(ctx context.Context) {
+	const downPatience, patience = transport.LongestRedial + time.Second, 15 * time.Second
+	for began := time.Now(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		awaited := func(n api.Node) bool {
+			return n.State != api.StateUp && time.Since(began) < patience && (n.State != api.StateDown || time.Since(began) < downPatience)
+		}
+		if d.node.Ready() && !slices.ContainsFunc(d.node.Nodes(d.now()), awaited) {
+			return
+		}
+	}
+}
+
+// followUp must come after each call into the node, or run of them.
+func (d *Control) followUp() {
+	flush(d.board.takeSending())
+	d.setTimer()
+}
+
+// setTimer keeps the heartbeat of an overloaded process on time, or its peers would take it for dead.
+func (d *Control) setTimer() {
+	if d.timer.Set(d.node.Due()); d.lag.overload() > 1 {
+		d.timer.Hurry()
+		d.board.timer.Hurry()
+	}
+}
+
+// fewLines are sent to in less time than it takes to wake a thread. A batch goes to so many.
+const fewLines = 3
+
+// drained is followUp for the goroutine that reads every node's replies. Sending a
+// probe takes longer than reading its reply, so it leaves a burst of them to another.
+func (d *Control) drained() {
+	heard := d.board.takeHeard()
+	if sending := d.board.takeSending(); len(sending) > fewLines {
+		go flush(sending)
+	} else {
+		flush(sending)
+	}
+	flush(heard)
+	d.setTimer()
+}
+
+func (d *Control) grace() time.Duration { return d.lag.grace(d.behind()) }
+
+func (d *Control) behind() time.Duration { return max(d.links.Behind(), d.rush.behind(steadyNow())) }
+
+func (d *Control) swamped() bool { return d.released.Load() > enoughReleased }
+
+func (d *Control) countReleased(change int) {
+	if d.released.Add(int64(change)) == enoughReleased && change < 0 {
+		d.setTimer()
+	}
+}
+
+func (d *Control) tick() {
+	d.node.Tick(d.now())
+	d.rush.on.Store(!d.node.Ready())
+	d.followUp()
+}
+
+func (d *Control) setAside(work func()) {
+	go func() {
+		bell.LongWork()
+		work()
+		d.followUp()
+	}()
+}
+
+func (d *Control) synced(ticket uint64) {
+	<-d.opened
+	d.node.Synced(d.now(), ticket)
+	d.followUp()
+}
+
+func (d *Control) up(c *transport.Conn) {
+	d.board.lines[c.Peer].up(c)
+	d.node.Connected(d.now(), c.Peer)
+	d.followUp()
+}
+
+func (d *Control) receive(c *transport.Conn, data []byte) {
+	if in := d.inboxes[c.Peer]; in == nil {
+		d.handle(c.Peer, data)
+	} else if !in.full() {
+		in.put(d.board.lines[c.Peer].receive(data))
+	}
+}
+
+func (d *Control) handle(from message.Addr, frame []byte) {
+	if m, err := message.DecodeFrom(from.Role, frame); err == nil {
+		d.node.Receive(d.now(), from, m)
+	} else {
+		d.process.Log.Debug("bad message", "from", from.String(), "error", err)
+	}
+}
+
+func (d *Control) down(c *transport.Conn) {
+	if in := d.inboxes[c.Peer]; in != nil {
+		in.discard()
+	}
+	d.board.lines[c.Peer].down()
+	d.node.Disconnected(d.now(), c.Peer)
+	d.followUp()
+}

@@ -1,0 +1,280 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/alarm/danger"
+	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// A digest that was carried along the levee is in no log, so it only adds. It is kept apart from the
+// pages and tracks, and never accounts for a slot: where its band is in range it is a gap or a pending entry,
+// and anywhere else the slot stays silent. It is dropped once a log tells the same.
+
+// MaxCarriedVersions is enough to show that a sensor gave two.
+const MaxCarriedVersions = 2
+
+const reasonCarried = "its digest was carried along the levee, and no storage node is known to hold the reading"
+
+// Vouched reports whether a digest bears its sensor's tag.
+func (l *Ledger) Vouched(d report.Digest) bool {
+	return d.Possible(l.plan) && l.DigestOf(d.Claim) == d
+}
+
+// DigestOf returns a claim with its sensor's tag.
+func (l *Ledger) DigestOf(c report.Claim) report.Digest { return c.Digest(l.ring.For(c.Sensor)) }
+
+// Owes reports whether the ledger accounts for a slot, and it has been heard of or is owed.
+func (l *Ledger) Owes(slot roster.Slot) (owed bool) {
+	if l.concerns(slot) {
+		home, member := l.plan.Home(slot.Sensor)
+		sub, one := l.subregion(home), run{slot.Period, slot.Period}
+		book := sub.orders[slot.Sensor]
+		for q := range sub.Tracks[member].silentRunsIn(one) {
+			book.owed(l.inService(book, slot.Sensor, q.run).within(one), func(run) { owed = true })
+		}
+		owed = owed || l.heardOf(slot)
+	}
+	return owed
+}
+
+// Retired reports whether the ledger accounts for a slot, and it lies in a retirement that is not void.
+func (l *Ledger) Retired(slot roster.Slot) bool {
+	if !l.concerns(slot) {
+		return false
+	}
+	home, _ := l.plan.Home(slot.Sensor)
+	return l.subregion(home).orders[slot.Sensor].retiredIn(slot.Period)
+}
+
+// CarriedReturns returns, for Voids, the retired slots whose digests were carried, whichever was known first.
+// It returns none until there is another such digest, or another retirement.
+func (l *Ledger) CarriedReturns() (taken []Verified) {
+	for s := range l.paged.All {
+		sub := l.subregion(s)
+		for _, digests := range l.carriedIn(s, run{sub.unweighed, roster.MaxPeriods}) {
+			for _, d := range digests {
+				if l.Retired(d.Slot) && !l.Revoked(d.Sensor) {
+					taken = append(taken, Verified{Report: &report.Report{Header: report.Header{Slot: d.Slot, HasReading: true}}})
+				}
+			}
+		}
+		sub.unweighed = roster.MaxPeriods
+	}
+	return taken
+}
+
+// weighAgain has CarriedReturns look at the digests of a subregion from a period on.
+func (l *Ledger) weighAgain(s int, from roster.Period) {
+	l.subregion(s).unweighed = min(l.subregion(s).unweighed, from)
+}
+
+// EnterCarried records carried digests that are Vouched, and that some process took before it knew their sensors to be revoked.
+func (l *Ledger) EnterCarried(all []report.Digest) {
+	l.mu.lockKeepingViews()
+	defer l.mu.Unlock()
+	for _, d := range all {
+		if !l.concerns(d.Slot) || l.logged(d.Claim) {
+			continue
+		}
+		if versions := l.carriedVersions(d.Slot); len(versions) >= MaxCarriedVersions || slices.Contains(versions, d) {
+			continue
+		}
+		digests := l.carriedAt(d.Subregion, d.Period)
+		i, _ := slices.BinarySearchFunc(digests, d, func(a, b report.Digest) int {
+			return cmp.Or(cmp.Compare(slotKeyOf(l.plan, a.Sensor), slotKeyOf(l.plan, b.Sensor)), cmp.Compare(a.Band, b.Band))
+		})
+		l.setCarried(d.Subregion, d.Period, slices.Concat(digests[:i], []report.Digest{d}, digests[i:]))
+		l.subregion(d.Subregion).noteCarried(d.Claim)
+		l.endLists(d.Slot)
+		if l.Retired(d.Slot) {
+			l.weighAgain(d.Subregion, d.Period)
+		}
+		(&writer{ledger: l}).noteNews(d.Claim, nil)
+		l.arrived(d.Subregion, d.Period)
+	}
+	l.listener.flush()
+}
+
+// logged reports whether the logs tell of this version of a slot.
+func (l *Ledger) logged(c report.Claim) bool {
+	p, at, band := l.read(c.Subregion, c.Period), slotKeyOf(l.plan, c.Sensor), l.plan.Scale(c.Sensor).Range(c.Band)
+	return p.missingAt(at, c.Band) >= 0 || slices.ContainsFunc(p.Rows[l.plan.Kind(c.Sensor)].at(at), func(r row) bool { return band.Contains(r.value()) })
+}
+
+// heardOf reports whether the logs tell of any version of a slot that concerns the ledger.
+func (l *Ledger) heardOf(slot roster.Slot) bool {
+	home, member := l.plan.Home(slot.Sensor)
+	return l.subregion(home).Tracks[member].heardIn(run{slot.Period, slot.Period})
+}
+
+// HasVersion reports whether any version of a slot has been logged or carried.
+func (l *Ledger) HasVersion(slot roster.Slot) bool {
+	return l.concerns(slot) && (l.heardOf(slot) || len(l.carriedVersions(slot)) > 0)
+}
+
+// carriedVersions returns those of a slot that concerns the ledger.
+func (l *Ledger) carriedVersions(slot roster.Slot) (versions []report.Digest) {
+	home, _ := l.plan.Home(slot.Sensor)
+	for s := range l.plan.Around(home).All {
+		for _, d := range l.carriedAt(s, slot.Period) {
+			if d.Sensor == slot.Sensor {
+				versions = append(versions, d)
+			}
+		}
+	}
+	return versions
+}
+
+// adds reports whether a carried digest tells more than the logs do. A revocation takes
+// back no band of an earlier slot, unless that only disputes what a log has.
+func (l *Ledger) adds(d *report.Digest) bool {
+	if l.heardOf(d.Slot) {
+		return !l.Revoked(d.Sensor) && !l.logged(d.Claim)
+	}
+	return !l.lockedOut(d.Slot)
+}
+
+// eachCarried visits those of a subregion and kind, taken in from < time <= to, that still add something.
+func (l *Ledger) eachCarried(s int, kind roster.Kind, from, to roster.Time, visit func(d report.Digest, taken roster.Time)) {
+	for _, digests := range l.carriedIn(s, run{max(l.floor, l.plan.PeriodAt(from)), l.plan.PeriodAt(to)}) {
+		for _, d := range digests {
+			if taken := l.plan.TimeOf(d.Slot); l.plan.Kind(d.Sensor) == kind && from < taken && taken <= to && l.adds(&d) {
+				visit(d, taken)
+			}
+		}
+	}
+}
+
+// readCarried adds to a part what was carried of some periods.
+func (t *partBuilder) readCarried(periods run) {
+	plan := t.ledger.plan
+	from, to := max(t.From, plan.PeriodStart(periods.First)-1), min(t.To, plan.PeriodStart(periods.Last+1)-1)
+	t.eachCarriedNear(from, to, func(d *carriedEntry) {
+		if d.disputed {
+			t.equivocator, t.conflicted = new(d.Sensor), append(t.conflicted, d.Slot)
+		}
+		if d.Subregion == t.part.Subregion && plan.Scales[t.Kind].Range(d.Band).Overlaps(t.Values) {
+			t.listCarried(d)
+		}
+	})
+}
+
+func (t *partBuilder) listCarried(d *carriedEntry) {
+	sensor, at, km, band := int(d.Sensor), d.taken.Stamp(), d.km, &t.ledger.bands[t.Kind][d.Band]
+	if km == unplaced {
+		km = t.places.lastKnown(d.Slot)
+	}
+	if d.taken > t.gapsUpTo() {
+		t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: d.Subregion, Time: at, Band: *band, KM: km})
+		return
+	}
+	t.countWitnessed(d.Slot, true)
+	t.carried = append(t.carried, d.Slot)
+	t.answer.Gaps = append(t.answer.Gaps, api.Gap{Sensor: sensor, Subregion: d.Subregion, From: at, To: at, Band: band, KM: km,
+		Cause: api.Undetermined, Reason: reasonCarried})
+}
+
+// appendCarried is AppendHeard for the slots that were only carried. Their sensors have been out of sight,
+// so they are placed only if they cannot have gone far. The subregion's other unheard slots are shared out among them.
+func (l *Ledger) appendCarried(all []danger.Reading, s int, kind roster.Kind, from, to roster.Time) []danger.Reading {
+	first, places := len(all), locator{Ledger: l}
+	l.eachCarried(s, kind, from, to, func(d report.Digest, taken roster.Time) {
+		if !l.heardOf(d.Slot) && (len(all) == first || all[len(all)-1].Taken != taken || all[len(all)-1].Sensor != d.Sensor) {
+			reading := danger.Reading{Taken: taken, Sensor: d.Sensor, Value: l.plan.Scales[kind].Range(d.Band), Carried: true}
+			if km := places.stillNear(d.Slot); km != nil {
+				reading.X, reading.Placed = l.plan.Cell(s, *km), true
+			}
+			all = append(all, reading)
+		}
+	})
+	if len(all) > first {
+		l.countUnheard(all, s, kind, from, Outage{})
+	}
+	return all
+}
+
+// Outage is what alarms tell of the sensors in a subregion that is out.
+type Outage struct {
+	// Dead were lost before it. They take no readings, and so are not among the unheard.
+	Dead map[roster.SensorID]bool
+	// Began is when its node went down, or 0.
+	Began roster.Time
+}
+
+// CountUnheard sets Among anew, in the part of what AppendHeard gave that is after some time. It must have a carried reading.
+func (l *Ledger) CountUnheard(window []danger.Reading, s int, kind roster.Kind, from roster.Time, o Outage) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	l.countUnheard(window, s, kind, from, o)
+}
+
+// countUnheard has each carried reading bring those since the one before, so any part of a long
+// window has its own. Digests are still on their way for the time after the newest.
+func (l *Ledger) countUnheard(all []danger.Reading, s int, kind roster.Kind, from roster.Time, o Outage) {
+	logged, newest := make([]roster.Time, 0, 512), roster.Time(0)
+	for i := range all {
+		if all[i].Carried {
+			newest = all[i].Taken
+		} else if all[i].Taken > from && !o.Dead[all[i].Sensor] { // only the living are counted, on both sides
+			logged = append(logged, all[i].Taken)
+		}
+	}
+	slices.Sort(logged)
+	carried, unheard, inService := 0, 0, l.expectedIn(o, s, l.plan.PeriodAt(newest))[kind]
+	for i := range all {
+		reading := &all[i]
+		if !reading.Carried {
+			continue
+		}
+		carried++
+		heard, _ := slices.BinarySearch(logged, reading.Taken+1)
+		sofar := max(0, int(danger.UsualOf(l.plan, inService, reading.Taken.Sub(max(from, l.plan.StartOf(s)))))-heard-carried)
+		reading.Among, unheard = int32(sofar-unheard), sofar
+	}
+}
+
+// LastCarried returns when the newest reading was taken that is known of a subregion only by being carried, or 0.
+func (l *Ledger) LastCarried(s int) roster.Time {
+	if last := l.subregion(s).Carried.last(); last != nil {
+		digests := l.carriedAt(s, last.Period)
+		return l.plan.TimeOf(digests[len(digests)-1].Slot)
+	}
+	return 0
+}
+
+// CarriedFor returns the carried digests that bear on an answer about a span.
+func (l *Ledger) CarriedFor(q query.Query, span roster.Span) (all []report.Digest) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for s := range l.plan.Widen(span, 2*l.plan.Reach).All {
+		l.eachCarried(s, q.Kind, q.From, q.To, func(d report.Digest, _ roster.Time) { all = append(all, d) })
+	}
+	return all
+}
+
+// CarriedFrom returns about so many of a subregion's carried digests, from a period on, and the period before
+// which that is all. It must not overlap a call that changes the ledger.
+func (l *Ledger) CarriedFrom(s int, from roster.Period, about int) (some []report.Digest, next roster.Period) {
+	if l.paged.Contains(s) {
+		for period, digests := range l.carriedIn(s, run{from, roster.MaxPeriods}) {
+			if len(some) >= about {
+				return some, period
+			}
+			some = append(some, digests...)
+		}
+	}
+	return some, roster.MaxPeriods
+}
+
+// dropCarried forgets a carried digest, now that a log has told the same.
+func (l *Ledger) dropCarried(c report.Claim) {
+	digests := l.carriedAt(c.Subregion, c.Period)
+	if i := slices.IndexFunc(digests, func(d report.Digest) bool { return d.Claim == c }); i >= 0 {
+		l.setCarried(c.Subregion, c.Period, slices.Concat(digests[:i], digests[i+1:]))
+	}
+}

@@ -1,0 +1,374 @@
+package ledger
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/ledger/excerpt"
+	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/proto/roster"
+)
+
+// A crowd asks about the same few minutes with much the same bounds. So the first query to
+// read a block of recent periods leaves an excerpt of it: every row in the bands that its range
+// touches. Later queries in those bands pick their rows from that, whatever their exact bounds
+// and windows, and read a page only to count its rows at a window's end, or for its notes.
+//
+// Invariant: an excerpt is on a shelf only while its pages are as they were when it was made.
+// Readers add excerpts under the read lock, and the writer drops them before it changes a page.
+
+const (
+	blockPeriods = 16
+	// shelvedBlocks cover Recent at the usual period.
+	shelvedBlocks = 12
+	// shelfPlaces is how many ranges of bands a block can have excerpts for, for each kind.
+	shelfPlaces = 16
+
+	// A query of fewer periods, or one that will have more rows, makes no excerpt: the
+	// first is cheap anyway, and the second is an export that no one else is likely to want.
+	fewestPeriods = 3
+	mostRows      = 50_000
+
+	// Beyond largeExcerptBytes only small excerpts are made, or keep their text, so that
+	// large answers cannot slow the usual ones. Beyond allExcerptBytes none are.
+	largeExcerptBytes = 40 << 20
+	allExcerptBytes   = 48 << 20
+	smallExcerptRows  = 128
+)
+
+// shelf holds the excerpts of one block.
+type shelf struct {
+	// mu keeps the count of bytes exact while several readers change the shelf.
+	mu sync.Mutex
+	// filled is set if any place may be.
+	filled bool
+	// The last places are for each kind's tally.
+	places [roster.Kinds * (shelfPlaces + 1)]atomic.Pointer[blockExcerpt]
+}
+
+// blockExcerpt is what a query needs of one kind in the periods of a block.
+type blockExcerpt struct {
+	// first begins the block. The periods after last were still to come, and are left out.
+	first, last roster.Period
+	values      roster.Range
+	// used is set if a query has read it since the last checkpoint.
+	used atomic.Bool
+	// noted lists the pages with notes or conflicts, by their place in the block.
+	noted []uint8
+	// notes counts those of all the pages, and places has their positions once a query has needed any.
+	notes  int
+	places atomic.Pointer[notePlaces]
+	excerpt.Excerpt
+
+	// before[i] counts all the rows in the first i pages.
+	before [blockPeriods + 1]int32
+	// The rest are the ledger's own, and may be read only under its lock.
+	rows  [blockPeriods]rows
+	pages [blockPeriods]*page
+	// tally sums up all the block's rows, if values is noValues.
+	tally Matches
+}
+
+func (e *blockExcerpt) bytes() int64 {
+	if e == nil {
+		return 0
+	}
+	const emptyBytes = 800
+	if e.KeepsText.Load() {
+		return emptyBytes + int64(len(e.Rows))*(excerpt.RowBytes+excerpt.TextBytes)
+	}
+	return emptyBytes + int64(len(e.Rows))*excerpt.RowBytes
+}
+
+func (l *Ledger) hasRoomFor(rows int) bool {
+	taken := l.excerptBytes.Load()
+	return taken <= largeExcerptBytes || taken <= allExcerptBytes && rows <= smallExcerptRows
+}
+
+// shelve puts an excerpt in its place. The caller holds the read lock.
+func (l *Ledger) shelve(sh *shelf, place int, e *blockExcerpt) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.filled = true
+	l.excerptBytes.Add(e.bytes() - sh.places[place].Swap(e).bytes())
+}
+
+// keepText lets an excerpt keep its text, if it is still in its place. The caller holds the read lock.
+func (l *Ledger) keepText(sh *shelf, place int, e *blockExcerpt) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.places[place].Load() == e {
+		before := e.bytes()
+		e.KeepsText.Store(true)
+		l.excerptBytes.Add(e.bytes() - before)
+	}
+}
+
+func (l *Ledger) shelfOf(s int, period roster.Period) *shelf {
+	return &l.subregion(s).shelves[ringPlace(period)]
+}
+
+// bandsOf returns the values of the bands that a query touches, and their place on a shelf.
+func (l *Ledger) bandsOf(q *query.Query) (_ roster.Range, place int) {
+	scale := &l.plan.Scales[q.Kind]
+	low, high := scale.Band(q.Values.Min), scale.Band(q.Values.Max)
+	return roster.Range{Min: scale.Range(low).Min, Max: scale.Range(high).Max}, int(q.Kind)*shelfPlaces + (int(low)+int(high))%shelfPlaces
+}
+
+// dropExcerpts withdraws those of a page that is about to change. The caller holds the write lock.
+func (l *Ledger) dropExcerpts(s int, period roster.Period) {
+	l.dropFrom(l.shelfOf(s, period), func(e *blockExcerpt) bool { return e.first/blockPeriods == period/blockPeriods })
+}
+
+// dropUnusedExcerpts frees those that no query has read since the last call. The caller holds the write lock.
+func (l *Ledger) dropUnusedExcerpts() {
+	for i := range l.subregions {
+		for j := range l.subregions[i].shelves {
+			l.dropFrom(&l.subregions[i].shelves[j], func(e *blockExcerpt) bool { return !e.used.Swap(false) })
+		}
+	}
+}
+
+func (l *Ledger) dropFrom(sh *shelf, drop func(*blockExcerpt) bool) {
+	if !sh.filled {
+		return
+	}
+	left := false
+	for i := range sh.places {
+		if e := sh.places[i].Load(); e != nil && drop(e) {
+			sh.places[i].Store(nil)
+			l.excerptBytes.Add(-e.bytes())
+		} else if e != nil {
+			left = true
+		}
+	}
+	sh.filled = left
+}
+
+// shelving is what a query needs of the shelves. It is the same for all its parts.
+type shelving struct {
+	// known is set once the next five are.
+	known, usable, tallied bool
+	// newest is the last block that may be shelved.
+	newest roster.Period
+	values roster.Range
+	place  int
+	// These go by a block's place in the ring. found are the excerpts that hasExcerpts has just seen.
+	spans [shelvedBlocks]blockSpan
+	found [shelvedBlocks]*blockExcerpt
+}
+
+// blockSpan is where a query's window lies in some periods of a block.
+type blockSpan struct {
+	// Those end just before end, which is 0 until the rest is known.
+	first, end          roster.Period
+	from, accounted, to mark
+}
+
+// mark is a time in a block.
+type mark struct {
+	// millis is since the block began, or -1. pages have ended by then, and within is since the next one began, or -1.
+	millis, pages, within int32
+}
+
+func (t *partBuilder) shelves() *shelving {
+	sh, plan := &t.shelving, t.ledger.plan
+	if sh.known {
+		return sh
+	}
+	sh.known, sh.tallied = true, t.usesTallies()
+	// Counting most of the rows, but not all, is quicker in the pages.
+	if t.matches != nil && !sh.tallied && t.Values.Overlaps(plan.Scales[t.Kind].Normal) || !t.Filter.IsZero() || t.Values.Min > t.Values.Max {
+		return sh
+	}
+	sh.usable, sh.newest = true, max(0, plan.PeriodAt(t.Watermark))/blockPeriods+1
+	if sh.values, sh.place = t.ledger.bandsOf(&t.Query); sh.tallied {
+		sh.values, sh.place = noValues, int(roster.Kinds)*shelfPlaces+int(t.Kind)
+	}
+	return sh
+}
+
+// mayBeShelved reports whether the query can use an excerpt from a period on.
+func (t *partBuilder) mayBeShelved(period roster.Period) bool {
+	sh, block := t.shelves(), period/blockPeriods
+	return sh.usable && block <= sh.newest && block > sh.newest-shelvedBlocks && block*blockPeriods >= t.ledger.floor &&
+		(!sh.tallied || period >= t.ledger.firstRecent(t.Watermark))
+}
+
+// inBlock returns those of some periods that are in the first one's block.
+func inBlock(periods run) run {
+	return run{periods.First, min(periods.Last, periods.First/blockPeriods*blockPeriods+blockPeriods-1)}
+}
+
+func ringPlace(period roster.Period) uint64 { return uint64(period) / blockPeriods % shelvedBlocks }
+
+// hasExcerpts reports whether readExcerpts will read all of some periods, if it follows under the same hold of the lock.
+func (t *partBuilder) hasExcerpts(periods run) bool {
+	for ; !periods.empty(); periods.First = inBlock(periods).Last + 1 {
+		if !t.mayBeShelved(periods.First) {
+			return false
+		}
+		e := t.shelved(inBlock(periods))
+		if t.shelving.found[ringPlace(periods.First)] = e; e == nil { // another reader may take its place on the shelf
+			return false
+		}
+	}
+	return true
+}
+
+// shelved returns the excerpt that has some periods of a block, or nil.
+func (t *partBuilder) shelved(periods run) *blockExcerpt {
+	e := t.ledger.shelfOf(t.part.Subregion, periods.First).places[t.shelving.place].Load()
+	if e == nil || e.first != periods.First/blockPeriods*blockPeriods || e.last < periods.Last || e.values != t.shelving.values {
+		return nil
+	}
+	return e
+}
+
+// readExcerpts does what readPage would for the periods from the first on, for as
+// long as they have excerpts. It returns the period after those.
+func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
+	for next = periods.First; next <= periods.Last && t.mayBeShelved(next); {
+		wanted, some, first := &t.shelving, inBlock(run{next, periods.Last}), next/blockPeriods*blockPeriods
+		if wanted.tallied && (some.Last-some.First < blockPeriods-1 || !t.countsAll(some)) {
+			next = t.readPages(some)
+			continue
+		}
+		e, sh := wanted.found[ringPlace(next)], t.ledger.shelfOf(t.part.Subregion, first)
+		if e == nil {
+			e = t.shelved(some)
+		}
+		if e == nil {
+			e = t.makeExcerpt(first, max(some.Last, min(first+blockPeriods-1, t.ledger.plan.PeriodAt(t.Watermark))), wanted.values)
+			if e == nil {
+				break
+			}
+			t.ledger.shelve(sh, wanted.place, e)
+		}
+		if t.shared != nil && t.shared.WantsText && !e.KeepsText.Load() && t.ledger.hasRoomFor(len(e.Rows)) {
+			t.ledger.keepText(sh, wanted.place, e)
+		}
+		if wanted.tallied {
+			t.matches.Add(e.tally)
+		}
+		t.readExcerpt(e, some)
+		next = some.Last + 1
+	}
+	return next
+}
+
+// isExport reports whether the answer has over mostRows, or will have, given so many more in this part. Normal
+// values are spread along the levee, so the first parts tell. Their excerpts would take the room of a flood's.
+func (t *partBuilder) isExport(more int) bool {
+	rows := len(t.answer.Readings) + t.shared.Most()
+	return rows > mostRows ||
+		(rows+more)*len(t.Subregions) > mostRows*(len(t.answer.Subregions)+1) && t.Values.Overlaps(t.ledger.plan.Scales[t.Kind].Normal)
+}
+
+// makeExcerpt returns nil if one would not be worth its time or memory.
+func (t *partBuilder) makeExcerpt(first, last roster.Period, values roster.Range) *blockExcerpt {
+	l := t.ledger
+	if !l.hasRoomFor(0) || t.isExport(0) ||
+		l.plan.PeriodAt(t.To)-l.plan.PeriodAt(t.From)+1 < fewestPeriods || first+blockPeriods <= l.firstRecent(t.Watermark) {
+		return nil
+	}
+	e, s := &blockExcerpt{first: first, last: last, values: values}, t.part.Subregion
+	e.Subregion, e.Began, e.KM = s, api.Time(l.plan.PeriodStart(first).Millis()), l.subregion(s).km
+	found := t.found[:0]
+	for i := range e.pages {
+		p := &emptyPage
+		if period := first + roster.Period(i); period <= last {
+			p = l.read(s, period)
+		}
+		e.pages[i], e.rows[i], e.before[i+1] = p, p.Rows[t.Kind], e.before[i]+int32(len(p.Rows[t.Kind]))
+		if len(p.Notes)+len(p.Conflicts) > 0 {
+			e.noted, e.notes = append(e.noted, uint8(i)), e.notes+len(p.Notes)
+		}
+		since := int64(i) * l.plan.Period.Milliseconds()
+		if values == noValues {
+			e.tally.Add(matchesOf(e.rows[i], int64(e.Began)+since, roster.AllValues))
+		}
+		for r := range matching(e.rows[i], values) {
+			found = append(found, excerpt.Row{Millis: int32(since + r.key().millis()), Sensor: int32(r.key().sensor()), Value: r.value(), X: r.x()})
+		}
+		if !l.hasRoomFor(len(found)) || t.isExport(len(found)) {
+			return nil
+		}
+	}
+	e.Rows, t.found = slices.Clone(found), found
+	return e
+}
+
+// readExcerpt reads some of a block's periods.
+func (t *partBuilder) readExcerpt(e *blockExcerpt, periods run) {
+	if !e.used.Load() { // a store would take the line from every other core's cache
+		e.used.Store(true)
+	}
+	plan, span := t.ledger.plan, t.spanOf(periods)
+	if span.from.millis < span.accounted.millis {
+		t.part.Delivered += t.rowsUpTo(e, span.accounted) - t.rowsUpTo(e, span.from)
+	}
+	chosen := excerpt.Selection{Excerpt: &e.Excerpt, First: e.upTo(span.from), End: e.upTo(span.to), Values: t.Values}
+	if t.Values == e.values {
+		chosen.Values = roster.AllValues // so that no row need be looked at
+	}
+	switch {
+	case chosen.First >= chosen.End:
+	case t.shared == nil:
+		t.answer.Readings = chosen.AppendReadings(t.answer.Readings)
+	default:
+		t.shared.Add(chosen)
+	}
+	if len(e.noted) == 0 {
+		return
+	}
+	kept := t.keptPlaces(e)
+	for _, i := range e.noted {
+		if period := e.first + roster.Period(i); periods.First <= period && period <= periods.Last {
+			t.readNotes(e.pages[i], e.rows[i], plan.PeriodStart(period), kept)
+		}
+		kept = kept[len(e.pages[i].Notes):]
+	}
+}
+
+func (t *partBuilder) spanOf(periods run) *blockSpan {
+	span := &t.shelving.spans[ringPlace(periods.First)]
+	if span.first == periods.First && span.end == periods.Last+1 {
+		return span
+	}
+	plan := t.ledger.plan
+	start, period := plan.PeriodStart(periods.First/blockPeriods*blockPeriods), int32(plan.Period.Milliseconds())
+	markOf := func(at roster.Time) mark {
+		if at < start {
+			return mark{-1, 0, -1}
+		}
+		millis := int32(min(at.Sub(start), blockPeriods*plan.Period).Milliseconds())
+		return mark{millis, (millis + 1) / period, (millis+1)%period - 1}
+	}
+	from, to := max(t.From, plan.PeriodStart(periods.First)-1), min(t.To, plan.PeriodStart(periods.Last+1)-1)
+	*span = blockSpan{periods.First, periods.Last + 1, markOf(from), markOf(min(to, t.Watermark)), markOf(to)}
+	return span
+}
+
+// rowsUpTo counts all the block's rows that were taken at or before a mark.
+func (t *partBuilder) rowsUpTo(e *blockExcerpt, m mark) int {
+	if m.pages == blockPeriods || m.within < 0 {
+		return int(e.before[m.pages])
+	}
+	return int(e.before[m.pages]) + t.upToMillis(e.rows[m.pages], int64(m.within))
+}
+
+// upTo counts the excerpt's rows that were taken at or before a mark.
+func (e *blockExcerpt) upTo(m mark) int32 {
+	rs := e.Rows
+	switch {
+	case m.millis < 0 || len(rs) == 0:
+		return 0
+	case m.pages == blockPeriods || rs[len(rs)-1].Millis <= m.millis:
+		return int32(len(rs))
+	}
+	return int32(sort.Search(len(rs), func(i int) bool { return rs[i].Millis > m.millis }))
+}

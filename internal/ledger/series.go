@@ -1,0 +1,206 @@
+package ledger
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/ledger/availability"
+	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/ledger/rate"
+	"example.com/levee/internal/proto/roster"
+)
+
+// stepCounts is what one step's figures and label rest on.
+type stepCounts struct {
+	totals
+	gaps, withheld, silent, overByBand int
+	equivocator                        *roster.SensorID
+	fit                                rate.Fit
+}
+
+// trendBuilder gathers one subregion's steps. The partBuilder lends it the window, and judges each label.
+type trendBuilder struct {
+	tally    partBuilder
+	stepping query.Stepping
+	// steps[0] has the number first.
+	steps  []stepCounts
+	first  int
+	ahead  prefetcher
+	latest rate.Latest
+	// absences are of the slots that have no row.
+	absences rate.Absences
+}
+
+// Trend returns the steps of subregion s, which the ledger must own. The query
+// must be for all values, and end by its watermark. Between is as in AppendLongPart.
+func (l *Ledger) Trend(q query.Query, st query.Stepping, s int, standing Standing, between func() error) (api.Trend, error) {
+	tt := trendBuilder{tally: partBuilder{ledger: l, Query: q, Standing: standing, part: api.Part{Subregion: s}}, stepping: st}
+	tt.ahead = prefetcher{ledger: l, part: &tt.tally, reader: &tt, source: source{s, q.Kind}}
+	tt.latest = rate.Until(min(q.To, q.Watermark), l.plan.Period)
+	tt.first, _ = st.Span(l.plan, q.From, q.To)
+	tt.steps = make([]stepCounts, st.Count(l.plan, q.From, q.To))
+	periods := run{max(0, l.plan.PeriodAt(q.From.Add(time.Millisecond))), l.plan.PeriodAt(min(q.To, q.Watermark))}
+	for !periods.empty() {
+		periods.First = tt.readChunk(periods)
+		if err := between(); err != nil {
+			return api.Trend{}, err
+		}
+	}
+	trend := tt.trend()
+	for _, some := range l.worseAlone(q, st.LabelAs, s, standing.Facts) {
+		steps, err := l.Trend(some, query.Stepping{Periods: st.LabelAs, Normal: st.Normal}, s, standing, between)
+		if err != nil {
+			return api.Trend{}, err
+		}
+		trend.Label = steps.Label.Worse(trend.Label)
+	}
+	return trend, nil
+}
+
+// worseAlone returns the parts of a query in which a step of some length can have a worse label than the whole window: one may
+// end before its sensors had keys, or have no gap at a time of which a backup knows nothing. They are whole steps.
+func (l *Ledger) worseAlone(q query.Query, length roster.Period, s int, f availability.Facts) (parts []query.Query) {
+	before := func(step int) roster.Time {
+		return l.plan.PeriodStart(roster.Period(step) * length).Add(-time.Millisecond)
+	}
+	for _, span := range append([]availability.Span{{Until: f.Keyless}}, f.Lost...) {
+		from, to := max(q.From, max(span.From, l.plan.StartOf(s)).Add(-time.Millisecond)), min(q.To, span.Until)
+		if length > 0 && from.Add(time.Millisecond) <= to {
+			first, last := query.Stepping{Periods: length}.Span(l.plan, from, to)
+			part := q
+			part.From, part.To = max(q.From, before(first)), min(q.To, before(last+1))
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+func (tt *trendBuilder) step(period roster.Period) *stepCounts {
+	return &tt.steps[int(period/tt.stepping.Periods)-tt.first]
+}
+
+// wholePeriods returns those that the window does not cut. The others take their pages.
+func (tt *trendBuilder) wholePeriods() run {
+	t := &tt.tally
+	return run{t.ledger.plan.PeriodAt(t.From) + 1, t.ledger.plan.PeriodAt(min(t.To, t.Watermark).Add(time.Millisecond)) - 1}
+}
+
+// readChunk reads some of the periods from the first on, and returns the one after them.
+func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
+	t := &tt.tally
+	whole := tt.wholePeriods()
+	tt.ahead.readAhead(periods.within(whole))
+	t.ledger.mu.RLock()
+	defer t.ledger.mu.RUnlock()
+	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
+	switch next = tt.readSealed(periods.First); {
+	case next > periods.First:
+	case next >= t.ledger.floor && (next < whole.First || next > whole.Last):
+		tt.addPage(next, t.ledger.readKind(tt.ahead.source, next))
+		next++
+	default:
+		next = t.ledger.readPages(tt.ahead.source, periods, tt.addPage)
+	}
+	from, to := max(t.From, t.Deleted-1, t.ledger.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(next)-1)
+	if from < to {
+		t.silent = t.ledger.silencesWhere(t.silent[:0], t.charge, t.part.Subregion, t.Kind, from, min(to, t.gapsUpTo()))
+		earlier := len(t.excused)
+		t.excused = t.ledger.excusedSilences(t.excused, t.part.Subregion, t.Kind, from, to)
+		for _, absent := range slices.Concat(t.silent, t.excused[earlier:]) {
+			tt.addAbsence(absent.sensor, absent.run)
+		}
+		tt.addCarried(from, min(to, t.gapsUpTo()))
+		t.cutCarried()
+		for _, silent := range t.silent {
+			tt.addSilence(silent)
+		}
+	}
+	return next
+}
+
+func (tt *trendBuilder) addSilence(s silence) {
+	for length := tt.stepping.Periods; !s.empty() && tt.tally.Filter.Wants(s.sensor); {
+		next := min(s.Last+1, (s.First/length+1)*length)
+		tt.step(s.First).silent += int(next - s.First)
+		s.First = next
+	}
+}
+
+func (tt *trendBuilder) addPage(period roster.Period, p *page) {
+	t, step := &tt.tally, tt.step(period)
+	start, rs := t.ledger.plan.PeriodStart(period), narrow(&t.Filter, t.ledger.plan, t.part.Subregion, p.Rows[t.Kind])
+	if first, end := t.upTo(rs, start, t.From), t.upTo(rs, start, min(t.To, t.Watermark)); first < end {
+		step.add(totalsOf(rs[first:end], tt.stepping.Normal))
+		tt.fitPage(period, p.Rows[t.Kind], rs[first:end])
+	}
+	for i := range p.Notes {
+		n := &p.Notes[i]
+		switch taken, covered := t.covers(start, n.Key); {
+		case !covered || !t.counts(n, taken) || taken > t.gapsUpTo():
+		case n.missing():
+			tt.addGap(step, n.Band)
+			tt.addAbsence(n.Key.sensor(), run{period, period})
+		default:
+			step.withheld++
+			if t.Filter.KM != nil && len(rs.at(n.Key)) == 0 { // it is no row, so only its gap shows it
+				tt.addBand(step, n.Band)
+			}
+		}
+	}
+	step.equivocator = cmp.Or(t.equivocatorIn(p, start), step.equivocator)
+}
+
+func (tt *trendBuilder) addGap(step *stepCounts, band roster.Band) {
+	step.gaps++
+	tt.addBand(step, band)
+}
+
+func (tt *trendBuilder) addBand(step *stepCounts, band roster.Band) {
+	if !tt.tally.ledger.plan.Scales[tt.tally.Kind].Range(band).Overlaps(tt.stepping.Normal) {
+		step.overByBand++
+	}
+}
+
+// addCarried counts the digests that came along the levee in from < time <= to, as a query lists them.
+func (tt *trendBuilder) addCarried(from, to roster.Time) {
+	t := &tt.tally
+	t.carried = t.carried[:0]
+	t.eachCarriedNear(from, to, func(d *carriedEntry) {
+		step := tt.step(d.Period)
+		if d.disputed {
+			step.equivocator = new(d.Sensor)
+		}
+		if d.Subregion == t.part.Subregion {
+			tt.addGap(step, d.Band)
+			t.carried = append(t.carried, d.Slot)
+		}
+	})
+}
+
+func (tt *trendBuilder) trend() api.Trend {
+	t := &tt.tally
+	trend := api.Trend{Subregion: t.part.Subregion, Retired: t.countExcused(), Steps: tt.stepping.Steps(t.ledger.plan, t.From, t.To)}
+	trend.Started = query.StartedAfter(t.ledger.plan, trend.Subregion, t.From)
+	tt.absences.Sort()
+	trend.Rate = tt.lastRate()
+	tt.rateSteps(trend.Steps)
+	figures := make([][3]float64, len(tt.steps))
+	for i, found := range tt.steps {
+		step := &trend.Steps[i]
+		step.Count, step.Over, step.Missing, step.OverByBand = found.count, found.over, found.gaps+found.silent, found.overByBand
+		if found.count > 0 {
+			figures[i] = [3]float64{found.lowest.Float(), math.Round(10*float64(found.sum)/float64(found.count)) / 100, found.highest.Float()}
+			step.Lowest, step.Mean, step.Highest = &figures[i][0], &figures[i][1], &figures[i][2]
+		}
+		t.From, t.To = roster.TimeOf(step.From.UTC()), roster.TimeOf(step.To.UTC())
+		t.gaps, t.withheld, t.part.Silent, t.equivocator = found.gaps, found.withheld, found.silent, found.equivocator
+		step.Label, step.Reason = t.label()
+		if step.To >= trend.Started || i == len(tt.steps)-1 {
+			trend.Label = step.Label.Worse(trend.Label)
+		}
+	}
+	return trend
+}

@@ -1,0 +1,384 @@
+package httpapi
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/oplog"
+	"example.com/levee/internal/ledger/kept"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/shard/office"
+)
+
+// Limits on an operator's note, in bytes.
+const (
+	maxNote = 16 << 10
+	// maxAlarmNote has room to list every subregion as shown.
+	maxAlarmNote = 512 << 10
+)
+
+// confirmPatience is how long an action may take to reach two disks.
+const confirmPatience = 5 * time.Second
+
+func (s *Server) actions(c *call) error {
+	scope, only, err := s.listScope(c, "only")
+	if err != nil {
+		return err
+	}
+	found, show, end, err := s.findActions(c, scope, only)
+	if err != nil {
+		return err
+	}
+	return writeList(c, "actions", found, show, end)
+}
+
+// actionsIn is for a call that has been through reserveRecords.
+func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Actions {
+	found, show, end, _ := s.findActions(c, listScope{subregions: subregions, window: window, reserved: true}, "") // no such query is bad
+	log := &api.Actions{Coverage: end.Coverage}
+	for _, a := range found {
+		log.Actions = append(log.Actions, show(a))
+	}
+	return log
+}
+
+// findActions fails for a bad query, or one that is not admitted. show marks an action as pending, as it is while any shard has it so.
+func (s *Server) findActions(c *call, scope listScope, only string) (found []*api.Action, show func(*api.Action) api.Action, end listEnd, err error) {
+	doubted, asked := s.inSilentShards(c, scope.subregions), make([]bool, s.Plan.Shards())
+	for _, n := range scope.subregions {
+		asked[s.Plan.ShardOf(n)] = true
+	}
+	for _, n := range s.collectActions(c.Context(), c.client, scope.window.From) {
+		if _, named := slices.BinarySearch(scope.subregions, n); named || !asked[s.Plan.ShardOf(n)] { // the others have notes
+			doubted = append(doubted, n)
+		}
+	}
+	end.Unreachable = s.mayLack(c, slices.Compact(slices.Sorted(slices.Values(doubted))))
+	log := s.operatorLog()
+	if !scope.reserved {
+		if err := c.admitSearch(scope.page, log.Len()); err != nil {
+			return nil, nil, end, err
+		}
+	}
+	found, end.More, err = log.Select(oplog.Query{Shards: func(shard int) bool { return asked[shard] }, Window: scope.window, Only: only, Page: scope.page})
+	if err != nil {
+		return nil, nil, end, badRequest(err)
+	}
+	pending := s.pendingActions()
+	return found, func(a *api.Action) api.Action {
+		shown := *a
+		shown.Pending = slices.Contains(pending, shown)
+		return shown
+	}, end, err
+}
+
+// inSilentShards returns those of some subregions whose shards have a silent control process that may have confirmed a revision with another
+// shard's, while both were away from storage. It has an entry in the operator log. Two of one shard are noticed by that shard.
+func (s *Server) inSilentShards(c *call, asked []int) []int {
+	controls, begun := s.peers.states.all(), s.Plan.SubregionsAt(s.Now())
+	toCome := func(index int) bool { return s.Plan.Owned(index).First >= begun }
+	down := func(index int) bool { return controls[index].State == api.ControlIsDown && !toCome(index) }
+	shardsOf := func(silent func(index int) bool) map[int]bool {
+		unheard := s.andRefilled(slices.DeleteFunc(slices.Clone(s.peers.others()), func(index int) bool { return !silent(index) }))
+		unheard = slices.DeleteFunc(unheard, func(index int) bool { return index != s.Index && toCome(index) })
+		shards := map[int]bool{}
+		for _, a := range unheard {
+			if slices.ContainsFunc(unheard, func(b int) bool { return s.Plan.Serves(a) != s.Plan.Serves(b) && s.Plan.ConfirmTogether(a, b) }) {
+				shards[s.Plan.Serves(a)] = true
+			}
+		}
+		return shards
+	}
+	doubted := shardsOf(down)
+	if len(doubted) > 0 { // they may be back
+		ended := s.revisionSync.withEach(c.Context(), down)
+		doubted = shardsOf(func(index int) bool { return ended[index] != nil })
+	}
+	return slices.DeleteFunc(slices.Clone(asked), func(n int) bool { return !doubted[s.Plan.ShardOf(n)] })
+}
+
+// andRefilled adds to some silent processes, if there are any, those that may have lost their revisions, and so can tell as little.
+func (s *Server) andRefilled(silent []int) []int {
+	if len(silent) == 0 {
+		return nil
+	}
+	all := slices.Clone(silent)
+	for _, index := range s.peers.others() {
+		if s.peers.states.mayBeRefilled(index) && !slices.Contains(silent, index) {
+			all = append(all, index)
+		}
+	}
+	if s.Node.MayHaveLostRevisions() {
+		all = append(all, s.Index)
+	}
+	return all
+}
+
+// readNote dates an operator's request, reads its body, and makes sure that its token is still good and the date right.
+func (s *Server) readNote(c *call, limit int64, note any) (taken roster.Time, err error) {
+	if _, err := c.only(); err != nil {
+		return 0, err
+	}
+	taken, began := s.Now(), time.Now()
+	if err := s.refuseStale(c); err != nil {
+		return 0, err
+	}
+	if err := c.readJSON(limit, note); err != nil {
+		return 0, err
+	}
+	if err := s.authorize(c); err != nil {
+		return 0, err
+	}
+	return s.checkDate(c, taken, began)
+}
+
+// newAction returns the entry for the operator log.
+func (c *call) newAction(taken roster.Time, note api.Note, what, subject string) (api.Action, error) {
+	note.By = cmp.Or(c.name, note.By)
+	if err := note.Check(); err != nil {
+		return api.Action{}, badRequest(err)
+	}
+	return note.Action(taken.Stamp(), what, subject), nil
+}
+
+func (s *Server) logAction(c *call, a api.Action) {
+	s.Log.Info("operator action", "what", a.What, "subject", a.Subject, "by", a.By, "from", c.RemoteAddr, "comment", a.Comment)
+}
+
+func (s *Server) confirm(c *call, a api.Action) error {
+	s.logAction(c, a)
+	a.DateUnconfirmed = c.dateUnconfirmed
+	return c.writeJSON(http.StatusOK, &a)
+}
+
+// asLogged returns the entry that the operator log shows for an action, which for a repeat is that of its first try.
+func (s *Server) asLogged(a api.Action) api.Action {
+	return *cmp.Or(s.operatorLog().FirstTry(a), &a)
+}
+
+// unconfirmed returns the error for an action that did not reach two disks in time.
+func unconfirmed(what string) error {
+	if what == api.VerbEnroll {
+		return problem(http.StatusServiceUnavailable, "an enrolment needs all three storage nodes of each subregion where the sensor can be, or two of them and every control replica, "+
+			"and they have not confirmed it. A spare can go out now, since it is in service from its first report. The order is safe to repeat: do so once a process that 'levee status' names is back")
+	}
+	return problem(http.StatusServiceUnavailable, "no storage node there has confirmed the action, so it is on one disk only; it may still take effect, and is safe to repeat")
+}
+
+// recorded says how far an action has come.
+type recorded struct {
+	// Unstored says that only control processes have it.
+	Unstored bool `json:",omitempty"`
+}
+
+// record starts an action and waits until it is on two disks. Once act has returned, a is as it is logged.
+func (s *Server) record(c *call, a *api.Action, act func(now roster.Time, confirmed func()) error) (recorded, error) {
+	done := make(chan struct{})
+	if err := act(s.Now(), func() { close(done) }); errors.Is(err, office.ErrNoTime) || errors.Is(err, office.ErrOrderWaits) {
+		return recorded{}, problem(http.StatusServiceUnavailable, "%v", err)
+	} else if err != nil {
+		return recorded{}, problem(http.StatusConflict, "%v", err)
+	}
+	s.Wake()
+	select {
+	case <-done:
+		return recorded{Unstored: s.Node.Unstored(*a)}, nil
+	case <-c.Context().Done():
+		return recorded{}, c.Context().Err()
+	case <-time.After(confirmPatience):
+		if s.Node.DiskStalled() {
+			return recorded{}, problem(http.StatusServiceUnavailable, "the disk of control %d is not taking writes, so ask another; the action may still take effect, and is safe to repeat", s.Index)
+		}
+		return recorded{}, unconfirmed(a.What)
+	}
+}
+
+type alarmAction struct {
+	Episode alarm.Episode
+	Action  api.Action
+	By      *revision.Bearer
+}
+
+var shardAlarmAction = shardCall[alarmAction, recorded]{"alarm-action", func(s *Server, c *call, in alarmAction) (recorded, error) {
+	if err := s.owns(in.Episode.Subregion); err != nil {
+		return recorded{}, err
+	}
+	if !s.Node.Ready() && in.Action.What != api.VerbAck {
+		return recorded{}, s.notReady()
+	}
+	if verdict, _ := s.Node.Clock(s.Now()); c.clockTrouble != nil && verdict.Wrong() && in.Action.What != api.VerbAck {
+		return recorded{}, c.clockTrouble // a clear ends doubts, so its date matters
+	}
+	return s.record(c, &in.Action, func(now roster.Time, confirmed func()) error {
+		return s.Node.ActOnAlarm(now, in.Episode, in.Action, in.By, confirmed)
+	})
+}}
+
+func actOnAlarm(what string) func(*Server, *call) error {
+	return func(s *Server, c *call) error {
+		var note api.AlarmNote
+		came := s.Now()
+		taken, err := s.readNote(c, maxAlarmNote, &note)
+		if err != nil {
+			return err
+		}
+		id := c.PathValue("id")
+		action, err := c.newAction(taken, note.Note, what, id)
+		if err != nil {
+			return err
+		}
+		unreachable := s.collectRecords(c.Context(), c.client)
+		members := s.alarmIndex().Named(id)
+		switch {
+		case len(members) == 0 && len(unreachable) > 0:
+			return problem(http.StatusServiceUnavailable, "alarm %q is not known here, and subregions %v are out of reach", id, api.Subregions(unreachable))
+		case len(members) == 0:
+			return problem(http.StatusNotFound, "there is no alarm %q: /v1/alarms and `levee alarms` list them", id)
+		}
+		var covered *api.Alarm
+		if members = members.AsFirstTried(action); note.Shown != nil {
+			members, err = asShown(members, what, *note.Shown)
+		} else if len(members) > 0 {
+			covered, err = asItIs(members, what)
+		}
+		if err != nil {
+			return err
+		}
+		if what == api.VerbAck {
+			if err := s.mayAcknowledge(members, came); err != nil {
+				return err
+			}
+		}
+		s.keep(&action, kept.About(s.Plan, members, action.At), nil)
+		failures, outcomes := make(chan error, len(members)), make([]recorded, len(members))
+		for i, e := range members {
+			go func() {
+				var err error
+				outcomes[i], err = shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.peers.patience+confirmPatience, alarmAction{e.ToAnswer(), action, c.by})
+				failures <- err
+			}()
+		}
+		for range members {
+			err = cmp.Or(err, <-failures)
+		}
+		if err != nil {
+			return err
+		}
+		s.logAction(c, action)
+		logged := s.asLogged(action)
+		logged.AwaitsStorage = slices.Contains(outcomes, recorded{Unstored: true})
+		logged.DateUnconfirmed = c.dateUnconfirmed
+		return c.writeJSON(http.StatusOK, &api.AlarmAction{Action: logged, Alarm: covered})
+	}
+}
+
+// asItIs returns what an action covers that does not say what was shown, for the reply to show.
+// The last that anybody is known to have seen is what was acknowledged, so a clear may close no more.
+func asItIs(members alarm.Incident, what string) (*api.Alarm, error) {
+	a := members.Alarm()
+	if what == api.VerbClear && a.AskedAgain() {
+		return nil, problem(http.StatusConflict, "alarm %q has asked again since it was acknowledged, so acknowledge that before you clear it. It is now %s in %s. %s",
+			a.ID, a.Title(), a.Place(), a.Reason)
+	}
+	return &a, nil
+}
+
+// mayAcknowledge refuses an alarm that has had news since the request came.
+func (s *Server) mayAcknowledge(members alarm.Incident, came roster.Time) error {
+	for _, e := range members {
+		now := s.Now()
+		if err := s.Node.MayAcknowledge(now, e, now.Sub(came)); err != nil {
+			return problem(http.StatusConflict, "%v", err)
+		}
+	}
+	return nil
+}
+
+// asShown returns what an operator's action covers. Clearing ends every cause
+// at once, so it cannot be narrowed to those that were shown.
+func asShown(members alarm.Incident, what string, shown api.Shown) (alarm.Incident, error) {
+	seen, whole, err := members.AsShown(shown)
+	switch now := members.Alarm(); {
+	case err != nil:
+		return nil, problem(http.StatusBadRequest, "shown: %v", err)
+	case len(seen) == 0:
+		return nil, problem(http.StatusConflict, "shown does not fit alarm %q: give its raised, affected and asks as /v1/alarms listed them", now.ID)
+	case what == api.VerbClear && !whole:
+		return nil, problem(http.StatusConflict, "alarm %q has spread or grown since it was shown: look at it again", now.ID)
+	}
+	return seen, nil
+}
+
+type sensorAction struct {
+	Sensor roster.SensorID
+	Action api.Action
+	By     *revision.Bearer
+}
+
+// shardSensorAction returns the action as it is logged.
+var shardSensorAction = shardCall[sensorAction, api.Action]{"sensor-action", func(s *Server, c *call, in sensorAction) (api.Action, error) {
+	// An order begins by this process's clock, for which the one that passed it on cannot vouch.
+	if strings.HasPrefix(c.Pattern, shardPrefix) {
+		if _, err := s.checkDate(c, s.Now(), time.Now()); err != nil {
+			return api.Action{}, err
+		}
+	}
+	if err := s.readOrders(c, in.Sensor); err != nil {
+		return api.Action{}, err
+	}
+	outcome, err := s.record(c, &in.Action, func(now roster.Time, confirmed func()) error {
+		return s.Node.ActOnSensorInTurn(now, in.Sensor, &in.Action, in.By, confirmed)
+	})
+	logged := in.Action
+	logged.AwaitsStorage = outcome.Unstored
+	return logged, err
+}}
+
+// readOrders waits until the process has read what other replicas have ordered for a sensor. One that has no replica knows.
+func (s *Server) readOrders(c *call, id roster.SensorID) error {
+	home, err := s.ownedHome(id)
+	if err != nil || s.Plan.Replicas == 1 {
+		return err
+	}
+	read := make(chan struct{})
+	s.Node.ReadOrders(s.Now(), home, func() { close(read) })
+	s.Wake()
+	select {
+	case <-read:
+		return nil
+	case <-c.Context().Done():
+		return c.Context().Err()
+	}
+}
+
+func (s *Server) ownedHome(id roster.SensorID) (int, error) {
+	if !s.Plan.Exists(id) {
+		return 0, problem(http.StatusNotFound, "the roster has no such sensor")
+	}
+	home, _ := s.Plan.Home(id)
+	return home, s.owns(home)
+}
+
+func actOnSensor(what string) func(*Server, *call) error {
+	return func(s *Server, c *call) error {
+		in, err := s.readSensorAction(c, what)
+		if err != nil {
+			return err
+		}
+		in.By = c.by
+		home, _ := s.Plan.Home(in.Sensor)
+		logged, err := shardSensorAction.on(s, c, s.Plan.ShardOf(home), s.peers.patience+confirmPatience, in)
+		if err != nil {
+			return err
+		}
+		// A process of an earlier release returns nothing.
+		return s.confirm(c, cmp.Or(logged, in.Action))
+	}
+}

@@ -1,0 +1,113 @@
+package httpapi
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"net/http"
+	"net/url"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/serve/admit"
+)
+
+// DefaultLimits is what all clients together may use. Answers are computed on
+// three quarters of the cores, to the nearest. The rest is for the audit, and keeps
+// requests waiting at the gate, where the order is fair, not in Go's run queue.
+func DefaultLimits() admit.Limits {
+	// Asking the runtime takes the scheduler's lock, and the answer seldom changes.
+	const askEvery = 64
+	var calls, known atomic.Int64
+	cores := func() int {
+		if calls.Add(1)%askEvery == 1 {
+			known.Store(int64(runtime.GOMAXPROCS(0)))
+		}
+		return max(1, (int(known.Load())*3+2)/4)
+	}
+	return admit.Limits{Cores: cores, Seats: 4096, Bytes: 160 << 20, Largest: 120 << 20, Backlog: 250 * time.Millisecond}
+}
+
+// clientOf says which client a request is charged to. Programs at one address differ by their
+// User-Agent. Each path is charged separately, so that a client's queries cannot keep it from
+// seeing or acknowledging alarms.
+func (c *call) clientOf(path string) admit.Client {
+	if strings.HasPrefix(path, shardPrefix) {
+		params := c.URL.Query()
+		return admit.Client{Name: path + " " + params.Get("client"), Duty: params.Get("duty") == "true", Essential: params.Has("essential")}
+	}
+	host, _, _ := net.SplitHostPort(c.RemoteAddr)
+	return admit.Client{Name: host + " " + cmp.Or(c.name, c.role.String()) + " " + path + " " + c.UserAgent(), Duty: c.duty}
+}
+
+// onBehalfOf returns the parameters by which another shard knows a call's client.
+func onBehalfOf(who admit.Client) string {
+	params := url.Values{"client": {shortName(who)}, "duty": {strconv.FormatBool(who.Duty)}}
+	if who.Essential {
+		params.Set("essential", "true")
+	}
+	return params.Encode()
+}
+
+// forDuty reports whether a call's path was made on behalf of a client on duty.
+func forDuty(path string) bool {
+	u, err := url.Parse(path)
+	return err == nil && u.Query().Get("duty") == "true"
+}
+
+func shortName(who admit.Client) string {
+	const longest = 500 // a User-Agent may fill the headers, and must not make a call too long
+	return who.Name[:min(len(who.Name), longest)]
+}
+
+// awaiting counts the queries that wait for storage nodes or for a core.
+type awaiting struct{ duty, rest atomic.Int64 }
+
+// enter reports whether a query's probes should pass the others'. In a crowd they wait for a slow
+// sweep. A query on duty need not, unless such queries are a crowd themselves and must share probes too.
+func (w *awaiting) enter(who admit.Client) (hurried bool) {
+	if !who.Duty {
+		w.rest.Add(1)
+		return false
+	}
+	return admit.Outnumbered*w.duty.Add(1) <= w.rest.Load()
+}
+
+func (w *awaiting) leave(who admit.Client) {
+	if who.Duty {
+		w.duty.Add(-1)
+	} else {
+		w.rest.Add(-1)
+	}
+}
+
+// overloadProblem blames the client only if it is the cause.
+func overloadProblem(r *admit.Refusal) *api.Problem {
+	p := problem(http.StatusServiceUnavailable, "%v: ask another control process, or try again shortly", r)
+	if r.Greedy {
+		p = problem(http.StatusTooManyRequests, "%v: send fewer at once", r)
+	}
+	p.Type = api.OverloadProblem
+	return p
+}
+
+// refusedHere reports whether an error is of this process's own gate.
+func refusedHere(err error) bool { return errors.As(err, new(*admit.Refusal)) }
+
+// overloadIn returns the refusal, if any replica that was asked gave one for overload.
+func overloadIn(err error) *api.Problem {
+	if attempts, ok := err.(interface{ Unwrap() []error }); ok { //nolint:errorlint // errors.As would stop at the first problem
+		for _, err := range attempts.Unwrap() {
+			if p := overloadIn(err); p != nil {
+				return p
+			}
+		}
+	} else if p := asProblem(err); p != nil && p.Type == api.OverloadProblem {
+		return p
+	}
+	return nil
+}

@@ -1,0 +1,241 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/ledger/excerpt"
+	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/admit"
+)
+
+func gateOf(seats int, bytes int64) *admit.Gate {
+	return admit.New(admit.Limits{Cores: func() int { return 1 }, Seats: seats, Bytes: bytes, Backlog: time.Hour})
+}
+
+// callWith returns a call that has a core to itself, and so much memory.
+func callWith(ctx context.Context, bytes int64) *call {
+	return &call{ResponseWriter: httptest.NewRecorder(), Request: httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil),
+		permit: must(gateOf(8, bytes).Enter(admit.Client{}))}
+}
+
+const plenty = 1 << 30
+
+func statusOf(err error) int {
+	if p := asProblem(err); p != nil {
+		return p.Status
+	}
+	return 0
+}
+
+// longLived has a server believe that it keeps ten years of readings.
+func longLived(o *Options) {
+	const decade = 10 * 365 * 24 * time.Hour
+	o.Plan = new(*o.Plan)
+	o.Plan.Start, o.Plan.Retention = start.Add(-decade), decade
+}
+
+func TestAShardRefusesAQueryThatItCannotStandBy(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t, 0, longLived).servers[0]
+	sound := query.Query{Kind: roster.Moisture, Subregions: []int{0, 1, 3}, To: start, Watermark: start}
+	if err := s.checkOwned(&sound); err != nil {
+		t.Error(err)
+	}
+	for name, spoil := range map[string]func(*query.Query){
+		"no subregion":          func(q *query.Query) { q.Subregions = nil },
+		"another shard's":       func(q *query.Query) { q.Subregions = []int{4} },
+		"one twice":             func(q *query.Query) { q.Subregions = []int{1, 1} },
+		"no such kind":          func(q *query.Query) { q.Kind = roster.Kinds },
+		"before 1970":           func(q *query.Query) { q.From = -1 },
+		"no time":               func(q *query.Query) { q.From = q.To },
+		"a watermark yet to be": func(q *query.Query) { q.Watermark++ },
+	} {
+		q := sound
+		spoil(&q)
+		c := callWith(t.Context(), plenty)
+		c.Body = io.NopCloser(strings.NewReader(string(must(json.Marshal(q)))))
+		if statusOf(shardWatermark.route().serve(s, c)) < http.StatusBadRequest {
+			t.Errorf("%s is answered", name)
+		}
+	}
+	c := callWith(t.Context(), plenty)
+	c.Body = io.NopCloser(strings.NewReader(`{"Subregions":[0],"To":1,"Novel":1}`))
+	if statusOf(shardWatermark.route().serve(s, c)) != http.StatusBadRequest {
+		t.Error("a query is answered without a term that this version lacks")
+	}
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, whole := s.answer(callWith(gone, plenty), sound)
+	_, share := shardAnswer.run(s, callWith(gone, plenty), shardQuery{Query: sound})
+	if !errors.Is(whole, context.Canceled) || !errors.Is(share, context.Canceled) { // so neither was refused
+		t.Errorf("ten years give %v and %v", whole, share)
+	}
+}
+
+func TestWhichFailuresOfAShardCostOnlyItsOwnParts(t *testing.T) {
+	t.Parallel()
+	s, lost := &Server{}, errors.New("no route")
+	complete := func() *api.Answer {
+		return &api.Answer{Label: api.Complete, Subregions: []api.Part{{Subregion: 4, Label: api.Complete}}}
+	}
+	for name, tc := range map[string]struct {
+		shard int
+		reply *api.Answer
+		err   error
+		// reason is how that of the unavailable part ends. Without one the request fails.
+		reason string
+	}{
+		"out of reach":       {1, nil, lost, "answered"},
+		"a reply of null":    {1, nil, nil, "answered"},
+		"a reply half read":  {1, complete(), lost, "answered"},
+		"catching up":        {1, nil, problem(http.StatusServiceUnavailable, "not yet"), "not yet"},
+		"too large a query":  {1, nil, problem(http.StatusBadRequest, "too much"), ""},
+		"overloaded":         {1, nil, overloadProblem(admit.ErrBusy), ""},
+		"this shard's fault": {0, nil, lost, ""},
+	} {
+		a := new(query.Query).EmptyAnswer()
+		err := s.merge(a, splitCall[*api.Answer]{query.ShardSplit{Shard: tc.shard, Subregions: []int{4}}, tc.reply, tc.err})
+		if tc.reason == "" && (err == nil || len(a.Subregions) > 0) ||
+			tc.reason != "" && (err != nil || a.Label != api.Unavailable || !strings.HasSuffix(a.Subregions[0].Reason, tc.reason)) {
+			t.Errorf("%s: got %+v, %v", name, a, err)
+		}
+	}
+}
+
+// counter counts without a registry.
+type counter struct {
+	prometheus.Counter
+	n atomic.Int32
+}
+
+func (c *counter) Inc() { c.n.Add(1) }
+
+func TestCallsToAnotherShard(t *testing.T) {
+	t.Parallel()
+	const theirs = roster.Time(5000 * time.Second)
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var q query.Query
+		w.Header().Set(api.RoundTripHeader, "1000")
+		switch name := strings.TrimPrefix(r.URL.Path, shardPrefix); {
+		case name == "missing":
+			w.WriteHeader(http.StatusNotFound)
+		case name == "broken":
+			w.WriteHeader(http.StatusInternalServerError)
+		case name == "watermark" && json.NewDecoder(r.Body).Decode(&q) == nil && slices.Equal(q.Subregions, []int{4}):
+			_ = json.NewEncoder(w).Encode(theirs)
+		}
+	}))
+	defer other.Close()
+	w := newWorld(t, 0, func(o *Options) { o.Controls = slices.Repeat([]string{other.URL}, 4) })
+	s, c, failures := w.servers[0], callWith(t.Context(), plenty), new(counter)
+	s.peers.failures = failures
+
+	for name, want := range map[string]int{"missing": http.StatusNotFound, "broken": http.StatusServiceUnavailable, "empty": http.StatusServiceUnavailable} {
+		if _, err := (shardCall[int, int]{name: name}).on(s, c, 1, time.Minute, 0); statusOf(err) != want {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+	if all, unreachable, _ := collectNoting(s, c, shardCall[[]int, []int]{name: "missing"}, []int{4}); all == nil || len(unreachable) != 1 || failures.n.Load() != 3 {
+		t.Errorf("got %v, with %v out of reach, and %d failures are counted", all, unreachable, failures.n.Load())
+	}
+
+	q := query.Query{Subregions: []int{3, 4}, To: start, Watermark: theirs + 1}
+	w.eventually("the least of the shards' watermarks is taken", func() bool { return s.watermarkFor(c, &q) == theirs })
+
+	// Only a call that may wait for storage nodes is given their round trips, which here are all the time that it has.
+	s.peers.patience, q.Subregions = 3, []int{4}
+	ask := func(patience time.Duration) error {
+		_, err := shardWatermark.on(s, c, 1, patience, q)
+		return err
+	}
+	w.eventually("a far shard is waited for", func() bool { return ask(s.peers.patience) == nil })
+	if ask(0) == nil {
+		t.Error("a call with no time is answered")
+	}
+}
+
+func TestAnAnswerIsWholeOrAnError(t *testing.T) {
+	t.Parallel()
+	var released, begun, woken atomic.Int32
+	var onCore atomic.Pointer[func()]
+	w := newWorld(t, settled, func(o *Options) {
+		o.Wake = func() { woken.Add(1) }
+		o.Released = func(change int) {
+			if released.Add(int32(change)); change < 0 {
+				begun.Add(1)
+				if f := onCore.Swap(nil); f != nil {
+					(*f)()
+				}
+			}
+		}
+	})
+	s, q := w.servers[0], must(w.servers[0].resolve(alarming(0, 1)))
+	whole := must(s.gather(callWith(t.Context(), plenty), q, nil, maxEntries))
+	entries := len(whole.Readings) + len(whole.Gaps)
+	if released.Load() != 0 || begun.Load() != 1 || woken.Load() != 1 {
+		t.Errorf("%d queries are counted as released, and the host was woken %d times", released.Load(), woken.Load())
+	}
+	sharing := func(rows, selected int) *excerpt.List {
+		l := new(excerpt.List)
+		l.Add(excerpt.Selection{Excerpt: &excerpt.Excerpt{Rows: make([]excerpt.Row, rows), KM: new([256]float64)}, End: int32(selected), Values: roster.AllValues})
+		return l
+	}
+
+	for limit, refused := range map[int]bool{entries: false, entries - 1: true} {
+		shared := new(excerpt.List)
+		if _, err := s.gather(callWith(t.Context(), plenty), q, shared, limit); (err != nil) != refused || !refused && shared.Most() == 0 {
+			t.Errorf("%d entries, at most %d: %d are shared, %v", entries, limit, shared.Most(), err)
+		}
+	}
+	for most, moved := range map[int]bool{mostShared: false, mostShared + 1: true} {
+		rows := most - len(whole.Readings)
+		shared := sharing(rows, rows)
+		if a := must(s.answerSharing(callWith(t.Context(), plenty), q, shared, maxEntries)); (len(a.Readings) > 0) != moved || len(a.Readings)+shared.Most() != most || a.Watermark <= q.Watermark.Stamp() {
+			t.Errorf("of %d rows, %d are shared; the watermark is %v", most, shared.Most(), a.Watermark)
+		}
+	}
+
+	far := must(s.resolve(alarming(4, 5)))
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, q := range []query.Query{q, far} {
+		if _, err := s.answer(callWith(t.Context(), 1), q); !errors.Is(err, admit.ErrFull) {
+			t.Errorf("without memory: %v", err)
+		}
+		if _, err := s.answer(callWith(gone, plenty), q); !errors.Is(err, context.Canceled) {
+			t.Errorf("without a client: %v", err)
+		}
+	}
+
+	// A request that outlasts its turn pays for the excerpts that it keeps, and waits for another.
+	outlasting := func(c *call, shared *excerpt.List, then func()) error {
+		onCore.Store(new(func() { w.eventually("its turn is over", c.permit.TurnOver); then() }))
+		_, err := s.gather(c, q, shared, entries)
+		return err
+	}
+	if err := outlasting(callWith(t.Context(), 16<<20), sharing(200_000, 0), func() {}); !errors.Is(err, admit.ErrFull) {
+		t.Errorf("with 20 MB of excerpts: %v", err)
+	}
+	leaving, leave := context.WithCancel(t.Context())
+	if err := outlasting(callWith(leaving, plenty), nil, leave); !errors.Is(err, context.Canceled) {
+		t.Errorf("after its client has left: %v", err)
+	}
+	q.Subregions = nil // so that the last check is the only one
+	if err := outlasting(callWith(t.Context(), plenty), sharing(entries+1, entries+1), func() {}); statusOf(err) != http.StatusBadRequest {
+		t.Errorf("with a row too many: %v", err)
+	}
+}

@@ -1,0 +1,118 @@
+package httpapi
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/levee/internal/ledger/resume"
+)
+
+// mostBehind is how long after an event was made a reader must have taken it.
+// It bounds the events that a slow reader keeps in memory.
+const mostBehind = 10 * time.Second
+
+// feedChunk is the text of some events.
+type feedChunk struct {
+	// ready is set once the rest is. next is nil if the feed has ended.
+	ready atomic.Bool
+	text  []byte
+	// label is set if the text ends with one, which still lacks its id.
+	label *feedLabel
+	made  time.Time
+	next  *feedChunk
+}
+
+func (p *feedChunk) isReady() bool { return p != nil && p.ready.Load() }
+
+// feedChunks is a linked list to which one feed appends, and which each reader follows at its
+// own pace. Chunks that the slowest reader has passed are garbage.
+//
+// Readers are woken one at a time, each by the one before. Thousands woken together would fill
+// Go's run queue, and probes and queries would wait behind them. Readers wait in order, so
+// once one wakes to find nothing new, all the rest are up to date too.
+type feedChunks struct {
+	// tail is the empty chunk that the feed will fill next. Only the feed uses it.
+	tail  *feedChunk
+	added *sync.Cond
+}
+
+func newFeedChunks() *feedChunks {
+	return &feedChunks{tail: new(feedChunk), added: sync.NewCond(new(sync.Mutex))}
+}
+
+func (ps *feedChunks) add(text []byte, label *feedLabel, now time.Time) {
+	p := ps.tail
+	ps.tail = new(feedChunk)
+	p.text, p.label, p.made, p.next = text, label, now, ps.tail
+	ps.release(p)
+}
+
+// end lets the readers finish. Nothing may be added afterwards.
+func (ps *feedChunks) end() { ps.release(ps.tail) }
+
+func (ps *feedChunks) release(p *feedChunk) {
+	ps.added.L.Lock()
+	p.ready.Store(true)
+	ps.added.L.Unlock()
+	ps.added.Signal()
+}
+
+func (ps *feedChunks) await(p *feedChunk) {
+	if p.isReady() {
+		return
+	}
+	ps.added.L.Lock()
+	for !p.isReady() {
+		ps.added.Wait()
+	}
+	ps.added.L.Unlock()
+	ps.added.Signal()
+}
+
+// deliver writes every chunk from p on, until the feed ends, the token is
+// revoked, or the reader has gone or fallen behind. It never leaves one out.
+func (ps *feedChunks) deliver(conn outlet, p *feedChunk, to *place, allowed func() bool) {
+	for p != nil {
+		ps.await(p)
+		if !allowed() || conn.SetWriteDeadline(p.made.Add(mostBehind)) != nil {
+			return
+		}
+		var err error
+		if p, err = writeReady(conn, p, to); err != nil || p == nil {
+			return
+		}
+		if to.writeOwed(conn, func(written int) bool { return written == 0 || !p.isReady() }) != nil {
+			return
+		}
+	}
+}
+
+var gathered = sync.Pool{New: func() any { return new([16 << 10]byte) }}
+
+// writeReady writes a chunk, and returns the next that it has not written.
+// Small ones that are waiting go in the same write, since that is nearly all
+// of the cost: the busier the server, the less it spends on each event.
+func writeReady(conn outlet, p *feedChunk, to *place) (_ *feedChunk, err error) {
+	room := gathered.Get().(*[16 << 10]byte)
+	defer gathered.Put(room)
+	text := room[:0]
+	fits := func(p *feedChunk) bool {
+		if p.label != nil {
+			return len(text)+len(p.text)+resume.LongestID <= len(room)
+		}
+		return len(text)+len(p.text) <= len(room)
+	}
+	for first := true; err == nil && (first || p.isReady() && fits(p)); first, p = false, p.next {
+		if fits(p) {
+			text = append(text, to.shared(p)...)
+		} else if _, err = conn.Write(to.shared(p)); err != nil {
+			return nil, err
+		}
+		text, err = to.appendOwn(text, p)
+	}
+	if err == nil && len(text) > 0 {
+		_, err = conn.Write(text)
+	}
+	return p, err
+}

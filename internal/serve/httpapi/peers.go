@@ -1,0 +1,269 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/net/transport"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// peers is how this process calls the other control processes. It knows where they are, how to
+// prove itself to them and which of them answer. It knows nothing of what they are asked.
+type peers struct {
+	plan *roster.Plan
+	// index and shard are this process's.
+	index, shard int
+	// patience is how long a shard's replicas together may take over a small
+	// request: enough for one to hang and the next to wait out a storage node.
+	patience  time.Duration
+	addresses func() []string
+	// identity is shown to the others. Without one, token is.
+	identity *transport.Identity
+	token    string
+	ca       string
+	// certified is set where each process has its own certificate, which a rekey replaces.
+	certified bool
+	states    *controlStates
+	failures  prometheus.Counter
+	log       *slog.Logger
+	// shortOfCPU reports whether this process is.
+	shortOfCPU func() bool
+
+	// hubsRoundTrip stands for those of the shards while the hub asks them.
+	hubsRoundTrip atomic.Int64
+
+	// mu is held while current is replaced.
+	mu      sync.Mutex
+	current atomic.Pointer[clients]
+}
+
+// newPeers can call nobody until redial.
+func newPeers(o *Options) *peers {
+	return &peers{
+		plan: o.Plan, index: o.Index, shard: o.Plan.Serves(o.Index), patience: time.Duration(o.Plan.Replicas+1) * o.Plan.Deadline,
+		addresses: o.ControlURLs, identity: o.Identity, token: o.Token, certified: o.OwnCertificate != nil && !o.SharedCertificate, ca: o.CA,
+		states: newControlStates(o.Plan.Controls()), log: o.Log,
+	}
+}
+
+// clients suit one state of the revisions. A move or a rekey has them all made anew.
+type clients struct {
+	// config is what they were made from, for all processes.
+	config client.Config
+	epoch  int
+	// byShard is nil for the process's own. byIndex has one for each whose address is known, and nil for one that has been removed.
+	byShard []*peerShard
+	byIndex []*client.Client
+}
+
+func (p *peers) clients() *clients { return p.current.Load() }
+
+// redial makes the clients, unless those in use still suit the revisions.
+func (p *peers) redial(state *revision.State) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	config := client.Config{Servers: p.addresses(), Token: p.token, CA: p.ca, Era: int(state.Era)}
+	for i := range config.Servers {
+		config.Generations = append(config.Generations, state.Generation(message.Addr{Role: message.Control, Index: i}.Process()))
+	}
+	old := p.clients()
+	if old != nil && slices.Equal(old.config.Servers, config.Servers) && slices.Equal(old.config.Generations, config.Generations) &&
+		old.epoch == peerTokenEpoch(state) {
+		return nil
+	}
+	fresh, err := p.newClients(config, peerTokenEpoch(state))
+	if err != nil {
+		return err
+	}
+	p.current.Store(fresh)
+	if old != nil {
+		old.close()
+	}
+	return nil
+}
+
+func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err error) {
+	if p.identity != nil {
+		config.Token, err = p.identity.Token(epoch)
+		if err != nil {
+			return nil, err
+		}
+	}
+	dial := func(patience time.Duration, indexes ...int) (*client.Client, error) {
+		some := client.Config{Token: config.Token, CA: config.CA, Era: config.Era, Patience: patience, NoProxy: true}
+		for _, i := range indexes {
+			some.Servers = append(some.Servers, config.Servers[i])
+			if p.certified {
+				some.Generations = append(some.Generations, config.Generations[i])
+			}
+		}
+		return client.New(some)
+	}
+	all := &clients{config: config, epoch: epoch, byShard: make([]*peerShard, p.plan.Shards()), byIndex: make([]*client.Client, len(config.Servers))}
+	for i := range all.byIndex {
+		if !p.plan.HasControl(i) {
+			continue
+		}
+		all.byIndex[i], err = dial(0, i)
+		if err != nil {
+			return nil, err
+		}
+	}
+	for shard := range all.byShard {
+		if shard == p.shard {
+			continue
+		}
+		// Each replica prefers its opposite number, which spreads the load.
+		var replicas []int
+		for r := range p.plan.Replicas {
+			replicas = append(replicas, p.plan.ReplicasOf(shard)[(p.plan.Rank(p.index)+r)%p.plan.Replicas])
+		}
+		other := &peerShard{patience: p.patience, shortOfCPU: p.shortOfCPU}
+		for _, c := range []**client.Client{&other.client, &other.spare} {
+			if *c, err = dial(p.plan.Deadline+25*time.Millisecond, replicas...); err != nil {
+				return nil, err
+			}
+		}
+		all.byShard[shard] = other
+		for _, i := range replicas {
+			all.byShard[shard].replicas = append(all.byShard[shard].replicas, all.byIndex[i])
+		}
+	}
+	return all, nil
+}
+
+func (all *clients) close() {
+	for _, c := range all.byIndex {
+		if c != nil {
+			c.Close()
+		}
+	}
+	for _, shard := range all.byShard {
+		if shard != nil {
+			shard.client.Close()
+			shard.spare.Close()
+		}
+	}
+}
+
+// others returns the indexes of the other processes whose addresses are known.
+func (p *peers) others() (indexes []int) {
+	for index := range p.clients().byIndex {
+		if index != p.index && p.plan.HasControl(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// markedReply is an out for askShard that also takes whether the reply is degraded.
+type markedReply struct {
+	out      any
+	degraded *bool
+}
+
+// storageTrips is how many round trips to its storage nodes another shard may take over a call, beyond the patience.
+const storageTrips = 3
+
+// askShard posts in to whichever replica of another shard answers, and decodes the reply into out.
+func (p *peers) askShard(ctx context.Context, shard int, path string, patience time.Duration, in, out any) error {
+	other := p.clients().byShard[shard]
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(patience, func() {
+		if patience >= p.patience { // the call may wait for that shard's storage nodes, whose distance is known by now
+			select {
+			case <-time.After(storageTrips * other.roundTrip()):
+			case <-ctx.Done():
+			}
+		}
+		cancel(context.DeadlineExceeded)
+	}).Stop()
+	body, err := json.Marshal(in)
+	if err != nil {
+		return err
+	}
+	reply, err := other.post(ctx, path, body)
+	if err != nil {
+		p.failures.Inc()
+		if patience >= p.patience && asProblem(err) == nil && !errors.Is(err, context.Canceled) {
+			p.states.noteFailure(shard)
+		}
+		p.log.Debug("shard did not answer", "shard", shard, "call", callName(path), "error", err)
+		return err
+	}
+	if reply.Unheard && reply.Header.Get(api.LabelHeader) == string(api.Unavailable) {
+		p.states.noteMakeshift(shard)
+	}
+	if marked, ok := out.(markedReply); ok {
+		out, *marked.degraded = marked.out, reply.Header.Get(api.DegradedHeader) != ""
+	}
+	return decodeReply(reply, out)
+}
+
+func decodeReply(reply *client.Reply, out any) error {
+	switch out := out.(type) {
+	case *parts:
+		*out = partsIn(reply)
+		return nil
+	case **api.Answer:
+		*out = new(api.Answer)
+		return reply.Answer(*out)
+	case binaryReply:
+		return codec.DecodeOwn(reply.Body, out)
+	}
+	return client.Decode(reply.Body, out)
+}
+
+// askProcess is askShard for one process, and waits for as long as ctx lasts.
+func (p *peers) askProcess(ctx context.Context, index int, path string, in, out any) error {
+	body, err := json.Marshal(in)
+	if err != nil {
+		return err
+	}
+	reply, err := p.clients().byIndex[index].Do(ctx, http.MethodPost, path, body)
+	if err != nil {
+		return err
+	}
+	return decodeReply(reply, out)
+}
+
+// check finds out one process's state, and reports whether it answered at all.
+func (p *peers) check(ctx context.Context, index int) bool {
+	return p.states.ask(ctx, p.clients().byIndex[index], index, p.patience)
+}
+
+// roundTrip returns the longest that another shard has said it has to a storage node.
+func (p *peers) roundTrip() (longest time.Duration) {
+	longest = time.Duration(p.hubsRoundTrip.Load())
+	for _, other := range p.clients().byShard {
+		if other != nil {
+			longest = max(longest, other.roundTrip())
+		}
+	}
+	return longest
+}
+
+// suspectAll has every other shard asked for a sign of life.
+func (p *peers) suspectAll(ctx context.Context) {
+	for _, other := range p.clients().byShard {
+		if other != nil {
+			other.suspect(ctx)
+		}
+	}
+}

@@ -1,0 +1,260 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/munnerz/goautoneg"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/ledger/excerpt"
+	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/export"
+)
+
+var excerptLists = sync.Pool{New: func() any { return new(excerpt.List) }}
+
+const (
+	// mostWhole bounds the text of an answer whose rows are shared with the ledger's excerpts. Such an
+	// answer is encoded in one piece, so that a slow client keeps no excerpt in memory. A longer one gets a
+	// copy of its rows, which is smaller than their text.
+	mostWhole = 2 << 20
+	// An answer of mostShared rows is over that in any format.
+	mostShared = 60_000
+)
+
+// asked is a request's query, as it was put and as the control center takes it.
+type asked struct {
+	api.Query
+	resolved query.Query
+}
+
+// sliding returns the query for a caller that takes the window from the answer.
+func (q *asked) sliding() query.Query {
+	resolved := q.resolved
+	resolved.Sliding = q.Last != 0
+	return resolved
+}
+
+func (s *Server) parseQuery(params url.Values) (q asked, err error) {
+	if err := s.resolveStretches(params); err != nil {
+		return q, err
+	}
+	q.Query, err = api.ParseQuery(params)
+	if err != nil {
+		return q, badRequest(err)
+	}
+	q.resolved, err = s.resolve(q.Query)
+	return q, err
+}
+
+// resolve fixes a query's window by the clock.
+func (s *Server) resolve(q api.Query) (query.Query, error) {
+	now, err := s.checkedNow()
+	if err != nil {
+		return query.Query{}, err
+	}
+	resolved, err := query.Resolve(s.Plan, q, now, s.Node.Watermark(now))
+	if err == nil {
+		return resolved, nil
+	}
+	if _, ever := query.Resolve(s.Plan, q, roster.Never, roster.Never); ever == nil {
+		return resolved, earlyRefusal{badRequest(err)}
+	}
+	return resolved, badRequest(err)
+}
+
+// queryOf is parseQuery for a request with no other parameter.
+func (s *Server) queryOf(c *call) (asked, error) {
+	params, err := c.params()
+	if err != nil {
+		return asked{}, err
+	}
+	return s.parseQuery(params)
+}
+
+// announce sets the headers that go with any form of an answer, and returns its status.
+func (s *Server) announce(c *call, q *asked, a *api.Answer) (status int) {
+	c.header().Set(api.LabelHeader, string(a.Label))
+	c.header().Set(api.WatermarkHeader, a.Watermark.String())
+	s.metrics.answers[a.Label].Inc()
+	s.markDegraded(c, a)
+	markRoundTrip(c, max(s.Node.RoundTrip(), s.peers.roundTrip()))
+	if q.RequireComplete && a.Label != api.Complete {
+		return http.StatusConflict // even if stranded: clients tell by this alone that their requirement failed
+	}
+	return s.statusOf(c, a)
+}
+
+// takeFormat removes the parameter of that name. Without one, a client that prefers Arrow gets it.
+func (c *call) takeFormat(params url.Values) (string, error) {
+	given := params["format"]
+	delete(params, "format")
+	switch {
+	case given == nil && prefersArrow(c.Request.Header.Get("Accept")):
+		return "arrow", nil
+	case given == nil:
+		return "json", nil
+	case len(given) > 1 || export.Formats[given[0]] == nil:
+		return "", problem(http.StatusBadRequest, "format=%s: use json, csv or arrow, once", given[0])
+	}
+	return given[0], nil
+}
+
+func prefersArrow(accept string) bool {
+	types := goautoneg.ParseAccept(strings.ToLower(accept)) // the most wanted first
+	return len(types) > 0 && types[0].Q > 0 && types[0].Type+"/"+types[0].SubType == export.ContentTypes["arrow"]
+}
+
+func (s *Server) readings(c *call) error {
+	checkWindow := s.watchWindow()
+	params, err := c.params()
+	if err != nil {
+		return err
+	}
+	format, err := c.takeFormat(params)
+	if err != nil {
+		return err
+	}
+	q, err := s.parseQuery(params)
+	if err != nil {
+		return err
+	}
+	var shared *excerpt.List
+	sharing, shares := export.SharingFormats[format]
+	if shares {
+		shared = excerptLists.Get().(*excerpt.List)
+		shared.WantsText = format == "json"
+		defer func() {
+			shared.Reset()
+			excerptLists.Put(shared)
+		}()
+	}
+	a, err := s.answerSharing(c, q.sliding(), shared, s.longFrom)
+	if err != nil {
+		if p := asProblem(err); p != nil && p.Type == api.TooManyProblem {
+			if shared != nil {
+				shared.Reset()
+			}
+			return s.longAnswer(c, q, format, checkWindow)
+		}
+		return err
+	}
+	defer recycle(a)
+	if err := checkWindow(); err != nil {
+		return err
+	}
+	query.ConcludeSharing(s.Plan, q.Query, a, shared)
+	status := s.announce(c, &q, a)
+
+	size := sharing.Size(a, shared)
+	if shared.Most()+len(shared.Cuts()) == 0 || size > mostWhole {
+		shared.MoveAllTo(a)
+		if len(a.Readings) > 2*pieceRows && s.costOf(&q.resolved) >= longCost {
+			return s.writeOnCores(c, status, format, a)
+		}
+		return c.writeInPieces(status, format, a)
+	}
+	if err := c.permit.Hold(footprint(a) + int64(bufferSize(size))); err != nil {
+		return err
+	}
+	buf := takeBuffer(size)
+	defer returnBuffer(buf)
+	shared.Warm()
+	text, err := sharing.Append(*buf, a, shared)
+	if err != nil {
+		return err
+	}
+	shared.Reset()
+	return c.writeWhole(status, export.ContentTypes[format], text)
+}
+
+// writeInPieces gives a length to an answer that fits one piece, and sends a longer one in chunks.
+func (c *call) writeInPieces(status int, format string, a *api.Answer) error {
+	if err := hold(c, footprint(a)); err != nil {
+		return err
+	}
+	return c.writePieces(status, format, func(buf []byte, flush export.Flush) ([]byte, error) { return export.Formats[format](buf, a, flush) })
+}
+
+func (c *call) writePieces(status int, format string, write func([]byte, export.Flush) ([]byte, error)) error {
+	buf := takeBuffer(2 * export.Piece)
+	defer returnBuffer(buf)
+	last, err := write(*buf, func(piece []byte) error {
+		if c.status == 0 {
+			c.begin(status, export.ContentTypes[format])
+		}
+		if err := c.send(piece); err != nil {
+			return err
+		}
+		return c.permit.Work(c.Context())
+	})
+	switch {
+	case err != nil:
+		return err
+	case c.status == 0:
+		return c.writeWhole(status, export.ContentTypes[format], last)
+	}
+	return c.send(last)
+}
+
+func (s *Server) overview(c *call) error {
+	checkWindow := s.watchWindow()
+	q, err := s.queryOf(c)
+	if err != nil {
+		return err
+	}
+	q.resolved.CountUpTo = q.resolved.To
+	a, err := s.answer(c, q.sliding())
+	if err != nil {
+		return err
+	}
+	defer recycle(a)
+	if err := checkWindow(); err != nil {
+		return err
+	}
+	query.Conclude(s.Plan, q.Query, a)
+	return c.writeJSON(s.announce(c, &q, a), summarise(a))
+}
+
+// summarise relies on entries being in order of subregion, as parts are.
+func summarise(a *api.Answer) *api.Overview {
+	o := &api.Overview{Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Started: a.Started, Heading: a.Heading,
+		Subregions: make([]api.Summary, len(a.Subregions))}
+	gaps, pending := a.Gaps, a.Pending
+	for i, part := range a.Subregions {
+		sum := &o.Subregions[i]
+		sum.Part = part
+		for ; len(gaps) > 0 && gaps[0].Subregion == part.Subregion; gaps = gaps[1:] {
+			sum.Gaps++
+			if gaps[0].Band != nil && !gaps[0].OutOfRange {
+				sum.BandedGaps++
+				if gaps[0].Recovered {
+					sum.Recovered++
+				}
+			}
+		}
+		for ; len(pending) > 0 && pending[0].Subregion == part.Subregion; pending = pending[1:] {
+			sum.Pending++
+		}
+		if t := a.TallyOf(part.Subregion); t.Readings > 0 {
+			sum.Readings, sum.Highest, sum.Lowest, sum.Newest = t.Readings, &t.Highest, &t.Lowest, &t.Newest
+		}
+	}
+	return o
+}
+
+// markRoundTrip tells the caller the round trip to storage, so that it knows how long to wait. Another
+// shard is told only of this shard's own nodes. Otherwise two shards would repeat a long round trip to
+// each other for ever.
+func markRoundTrip(c *call, trip time.Duration) {
+	const worthTelling = 20 * time.Millisecond
+	if trip >= worthTelling {
+		c.header().Set(api.RoundTripHeader, strconv.FormatInt(trip.Milliseconds(), 10))
+	}
+}

@@ -1,0 +1,104 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/ledger/resume"
+)
+
+const (
+	// relayPause passes before a stream at another shard is begun again.
+	relayPause = 500 * time.Millisecond
+	// relayWait is how long the first round for a reader who resumes may wait for those streams. It then has all that it missed before its first label.
+	relayWait = 250 * time.Millisecond
+)
+
+var errNotRelayed = errors.New("the shard's stream has yet to begin")
+
+// relayedNews is what another shard's stream has brought.
+type relayedNews struct {
+	shard int
+	api.Entries
+	late query.Late
+	// position is that of a label, or nil.
+	position *resume.Position
+	// untold says that the shard cannot tell what has been missed, since any reader began.
+	untold bool
+}
+
+// followOtherShards returns the news of the subregions that this process does not own, and from
+// how many shards it comes. It is only news: each round asks those shards for itself.
+func (f *feed) followOtherShards(ctx context.Context) (_ <-chan relayedNews, shards int) {
+	s, relayed := f.feeds.server, make(chan relayedNews)
+	for _, share := range query.Split(s.Plan, f.resolved.Subregions) {
+		if share.Shard != s.shard {
+			shards++
+			go f.relay(ctx, share, relayed)
+		}
+	}
+	return relayed, shards
+}
+
+// relay passes on a shard's readings and pending entries from the feed's first window on, across breaks, until ctx ends.
+// After any trouble it takes the current client, since keys and addresses change.
+func (f *feed) relay(ctx context.Context, share query.ShardSplit, relayed chan<- relayedNews) {
+	s, q := f.feeds.server, api.StreamQuery{Query: f.query.Query}
+	q.Subregions = share.Subregions
+	path := shardStreamPath + "?" + q.Values().Encode() + "&" + onBehalfOf(f.creator.client)
+	// A reader who has resumed is also owed what comes in time, but too late for a short window.
+	origin := max(f.resolved.From.Add(-s.Plan.Lag).Stamp(), s.Plan.Start.Stamp()-1)
+	last := resume.ID{Reader: resume.Reader{Stream: s.streamOf(q.Query), Origin: origin, Floor: f.resolved.From.Stamp(), New: true}}.String()
+	for ctx.Err() == nil {
+		for e, err := range s.peers.clients().byShard[share.Shard].client.EventsAfter(ctx, path, last) {
+			if err != nil {
+				break
+			}
+			news := relayedNews{shard: share.Shard}
+			switch {
+			case e.Answer != nil:
+				news.Pending, news.Readings = append(e.Answer.Pending, api.BandsOf(e.Answer.Gaps)...), e.Answer.Readings
+			case e.Change != nil:
+				news.Pending, news.Readings = append(e.Change.Pending, api.BandsOf(e.Change.Gaps)...), e.Change.Readings
+				news.late.Entries = *cmp.Or(e.Change.Late, new(api.Entries))
+				news.late.Gaps = nil // the rounds have listed those
+			default:
+				last, news.late.Missed = e.Label.ID, e.Label.Missed
+				news.untold = e.Label.Missed != nil && e.Label.Missed.From <= origin
+				if id, err := resume.Parse(last); err == nil && !e.Label.Resuming {
+					news.position = &id.Position
+				}
+			}
+			select {
+			case relayed <- news:
+			case <-ctx.Done():
+			}
+		}
+		select {
+		case <-time.After(relayPause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// hearRelayed passes another shard's news on.
+func (f *feed) hearRelayed(news relayedNews) error {
+	if news.position != nil {
+		f.relayed[news.shard] = *news.position
+	}
+	f.untold = f.untold || news.untold
+	if err := f.post(f.events.HearLate(news.late), nil); err != nil || news.Len() == 0 {
+		return err
+	}
+	return f.post(f.events.Hear(news.Entries), nil)
+}
+
+// sources returns how far the feed has been told its news, given a level from before it last read the ledger's.
+func (f *feed) sources(own resume.Level) resume.Sources {
+	return resume.Sources{Own: own, Relayed: maps.Clone(f.relayed)}
+}

@@ -1,0 +1,169 @@
+package httpapi
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/ledger/resume"
+	"example.com/levee/internal/serve/export"
+)
+
+const (
+	// A reader's first label waits for what it has missed, but for no more than this time and these bytes.
+	resumeWait       = 500 * time.Millisecond
+	bytesBeforeLabel = 64 << 10
+)
+
+// feedLabel is the label with which a chunk ends.
+type feedLabel struct {
+	*api.Labeling
+	// at is where its text begins.
+	at int
+	// position is the half of its id that all readers share.
+	position string
+	// untold says that Missed goes back to each reader's own first window.
+	untold bool
+}
+
+// place is what one reader does not share with the others of its feed: its half of each id, and what it missed in a break.
+//
+// That goes out between the feed's events, so that it holds up no fresh reading. Meanwhile its labels repeat the position with which it came.
+type place struct {
+	resume.Reader
+	// idEnd ends each label.
+	idEnd string
+	// came is the id with which it came, or nil.
+	came *resume.ID
+	// owed has each shard's share that is still to be written.
+	owed []owed
+	// missed goes with its next label.
+	missed *api.Missed
+}
+
+// owed is one reader's progress through a share.
+type owed struct {
+	*missedShare
+	written int
+}
+
+func (s *Server) newPlace(q api.StreamQuery) (place, error) {
+	p := place{Reader: resume.Reader{Stream: s.streamOf(q.Query)}}
+	if q.LastEventID != "" {
+		id, err := resume.Parse(q.LastEventID)
+		if err != nil {
+			return p, badRequest(fmt.Errorf("%s: %w", api.LastEventIDHeader, err))
+		}
+		p.came = &id
+	}
+	return p, nil
+}
+
+func (s *Server) streamOf(q api.Query) uint32 {
+	return resume.StreamOf(s.Plan.ID(), int(s.Node.Revisions.State().Era), q)
+}
+
+// open takes the reader's first answer, and begins to find what it has missed.
+func (p *place) open(f *feed, o *opening) {
+	p.Origin, p.Floor = o.from, o.from
+	if id := p.came; id != nil {
+		p.Origin = min(max(id.Origin, o.started), o.from)
+		all := f.resolved.Subregions
+		if id.Stream == p.Stream {
+			p.Floor, p.owed = id.Oldest(all[len(all)-1]+1), o.missedBy(f, *id)
+			if p.Floor > o.label.label.Asked { // it began by a clock that was fast
+				p.Floor = o.from
+			}
+		} else {
+			p.Floor = p.Origin
+			p.missAll(all, o.from)
+		}
+	}
+	p.idEnd = p.Text() + "\n\n"
+}
+
+func (p *place) missAll(subregions []int, to api.Time) {
+	if len(subregions) > 0 && p.Origin < to {
+		p.missed = p.missed.Join(&api.Missed{Subregions: subregions, From: p.Origin, To: to})
+	}
+}
+
+// await gives the shares a moment to be found.
+func (p *place) await() {
+	for i, limit := 0, time.After(resumeWait); i < len(p.owed); i++ {
+		select {
+		case <-p.owed[i].found:
+		case <-limit:
+			return
+		}
+	}
+}
+
+// writeOwed writes pieces of what has been found, for as long as more says so. That is given the bytes so far.
+func (p *place) writeOwed(conn outlet, more func(written int) bool) error {
+	for i, bytes := 0, 0; i < len(p.owed); {
+		o := &p.owed[i]
+		switch {
+		case !o.isFound():
+			i++
+		case o.written == len(o.pieces) || time.Now().After(o.until):
+			if p.missed = p.missed.Join(o.missed); o.written < len(o.pieces) {
+				p.missed = p.missed.Join(o.span)
+			}
+			p.missAll(o.untold, o.to)
+			p.owed = slices.Delete(p.owed, i, i+1)
+		case !more(bytes):
+			i++
+		default:
+			if _, err := conn.Write(o.pieces[o.written]); err != nil {
+				return err
+			}
+			bytes += len(o.pieces[o.written])
+			o.written++
+		}
+	}
+	return nil
+}
+
+// shares reports whether the reader's label is the feed's, but for its id.
+func (p *place) shares(l *feedLabel) bool { return len(p.owed) == 0 && p.missed == nil && !l.untold }
+
+// shared returns as much of a chunk's text as the reader shares. appendOwn gives the rest.
+func (p *place) shared(c *feedChunk) []byte {
+	switch {
+	case c.label == nil:
+		return c.text
+	case p.shares(c.label):
+		return unended(c.text)
+	}
+	return c.text[:c.label.at]
+}
+
+// appendOwn puts the id after the data, so that no reader has it without the label.
+func (p *place) appendOwn(text []byte, c *feedChunk) ([]byte, error) {
+	if c.label == nil {
+		return text, nil
+	}
+	position, end := c.label.position, p.idEnd
+	if !p.shares(c.label) {
+		l := *c.label.Labeling
+		if c.label.untold {
+			p.missAll(l.Missed.Subregions, l.Missed.To)
+		}
+		l.Missed, l.Resuming, p.missed = l.Missed.Join(p.missed), len(p.owed) > 0, nil
+		whole, err := export.Event(text, api.Event{Label: &l})
+		if err != nil {
+			return nil, err
+		}
+		if text = unended(whole); l.Resuming {
+			again := *p.came
+			again.Tries = min(again.Tries, mostTries) + 1
+			position, end = again.String(), "\n\n"
+		}
+	}
+	return append(append(append(text, "id: "...), position...), end...), nil
+}
+
+// unended returns events without the empty line that ends the last.
+func unended(text []byte) []byte { return text[:len(text)-1] }

@@ -1,0 +1,199 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/webhook"
+	"example.com/levee/internal/proto/revision"
+)
+
+// pager keeps the last notice about each alarm, and drops repeats by id.
+type pager struct {
+	*httptest.Server
+	mu   sync.Mutex
+	seen map[string]bool
+	last map[string]api.Notice
+}
+
+func newPager(t *testing.T) *pager {
+	p := &pager{seen: map[string]bool{}, last: map[string]api.Notice{}}
+	p.Server = httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var n api.Notice
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if json.NewDecoder(r.Body).Decode(&n) == nil && !p.seen[n.ID] {
+			p.seen[n.ID], p.last[n.Alarm.ID] = true, n
+		}
+	}))
+	t.Cleanup(p.Close)
+	return p
+}
+
+func (p *pager) about(alarm string) api.Notice {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.last[alarm]
+}
+
+func TestAWebhookThatOneProcessIsGivenIsTheNetworks(t *testing.T) {
+	t.Parallel()
+	receiver, w := newPager(t), newWorld(t, settled)
+	inBackground(t, w.servers[1].webhook.Run)
+	start := func(c int, given, order, want string) {
+		t.Helper()
+		s := w.servers[c]
+		if s.Webhook, s.WebhookOrder = given, ""; order != "" {
+			s.WebhookOrder = revision.NewWebhookOrder(order, 0, true)
+		}
+		address := must(s.newWebhookAddress())
+		if got := address.current(); got != want {
+			t.Errorf("control %d, given %q by order %q, begins with %q", c, given, order, got)
+		}
+		address.share(t.Context())
+		w.eventually("every process has the webhook", func() bool {
+			return !slices.ContainsFunc(w.servers, func(s *Server) bool { return s.webhookAddress.current() != want })
+		})
+	}
+	start(0, receiver.URL, "", receiver.URL)
+	w.eventually("a process that was given nothing posts", func() bool { return receiver.about(cheatAlarm).Event != "" })
+	start(2, receiver.URL+"/new", "second", receiver.URL+"/new")
+	start(0, receiver.URL, "", receiver.URL+"/new")
+	start(0, webhook.None, "third", "")
+	start(2, receiver.URL+"/new", "second", "")
+	start(0, receiver.URL, "fourth", receiver.URL)
+	start(0, receiver.URL, "fifth", receiver.URL)
+	stored := w.controls[0].Revisions.State().Signed()
+	if len(stored) != 5 || slices.ContainsFunc(stored, func(r revision.Signed) bool { return bytes.Contains(r.Body, []byte(receiver.URL)) }) {
+		t.Errorf("there are %d revisions, or one shows the address", len(stored))
+	}
+}
+
+func TestOnlyANewOrderChangesTheWebhook(t *testing.T) {
+	t.Parallel()
+	const first, second, third = "https://alarms.invalid/first", "https://alarms.invalid/second", "https://alarms.invalid/third"
+	const fourth, ignored = "https://alarms.invalid/fourth", "https://alarms.invalid/ignored"
+	w := newWorld(t, settled)
+	order := func(second int, changed bool) revision.WebhookOrder {
+		return revision.NewWebhookOrder("order", w.plan.Start.Add(time.Duration(second)*time.Second), changed)
+	}
+	for _, step := range []struct {
+		name    string
+		control int
+		given   string
+		order   revision.WebhookOrder
+		want    string
+	}{
+		{"an earlier release's order", 0, first, "OLD", first},
+		{"its next", 0, second, "NEXT", second},
+		{"one of those that left no revision", 1, first, "OBEYED", second},
+		{"an order for the address in force", 1, second, order(1, true), second},
+		{"an order to go back", 0, first, order(3, true), first},
+		{"an old order, on a new disk", 2, second, order(1, true), first},
+		{"an order that waited while a later one was given", 2, third, order(2, true), first},
+		{"a new machine with an old setting", 2, second, order(4, false), first},
+		{"a new disk under a standing none", 2, webhook.None, order(4, false), first},
+		{"a process that moves to a machine with its own", 2, ignored, "", first},
+		{"a new disk for that machine", 2, ignored, order(4, false), first},
+		{"a new disk for the machine whose order was overtaken", 2, third, order(4, false), first},
+		{"a new machine with a new one", 2, fourth, order(5, false), fourth},
+		{"an order by a fast clock", 1, first, order(1e6, true), first},
+		{"the next by a right one", 0, second, order(6, true), second},
+	} {
+		s := w.servers[step.control]
+		s.Webhook, s.WebhookOrder = step.given, step.order
+		address := must(s.newWebhookAddress())
+		if address.share(t.Context()); address.current() != step.want {
+			t.Fatalf("after %s, alarms go to %s", step.name, address.current())
+		}
+		w.eventually("every process has the webhook", func() bool {
+			return !slices.ContainsFunc(w.servers, func(s *Server) bool { return s.webhookAddress.current() != step.want })
+		})
+		if bytes.Contains(s.Node.Deliveries().Address(), []byte(step.given)) {
+			t.Fatal("the store has the address in the clear")
+		}
+	}
+}
+
+func TestAFlagThatWasNoOrderIsNoneTo050Either(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	s := w.servers[0]
+	s.Webhook, s.WebhookOrder = webhook.None, revision.NewWebhookOrder("standing", w.now(), false)
+	must(s.newWebhookAddress()).share(t.Context())
+	if obeyed := w.disks[0].Get([]byte("Webhook/obeyed")); string(obeyed) != string(s.WebhookOrder) {
+		t.Errorf("that release finds %q carried out", obeyed)
+	}
+}
+
+func TestAProcessThatIsRefusedAndHearsNobodyPostsNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	s := w.servers[0]
+	tells := func() bool { return len(s.newIncidentNotices().current(t.Context())) > 0 }
+	s.webhookAddress.refused.Store(true)
+	w.eventually("one that still has its storage tells its alarms", tells)
+	w.cut[0].Store(true)
+	w.eventually("it hears nobody", s.Node.Alone)
+	if s.webhookAddress.refused.Store(true); tells() {
+		t.Error("it tells alarms that nothing would end")
+	}
+	s.webhookAddress.refused.Store(false)
+	w.eventually("one that is only cut off tells them", tells)
+}
+
+func TestAWithdrawnClearReopensTheAlarmAtTheWebhookAndHidesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	receiver := newPager(t)
+	w := newWorld(t, settled, func(o *Options) { o.Webhook = receiver.URL })
+	inBackground(t, w.servers[0].webhook.Run)
+	var night api.NewToken
+	if _, reply := w.request(http.MethodPost, "/v1/tokens/add", operatorToken, `{"name": "night", "role": "operator"}`); json.Unmarshal([]byte(reply), &night) != nil {
+		t.Fatal(reply)
+	}
+	const id = "node-down-0-1"
+	// The token is revoked now, in a part of the network whose word comes only later.
+	revoked := api.Action{At: w.now().Stamp(), What: api.VerbRevokeToken, Subject: "token night", By: "operator"}
+	w.dead[0].Store(true)
+	w.eventually("the receiver hears of the dead node", func() bool { return receiver.about(id).Event == api.Opened && w.now().Stamp() > revoked.At+7000 })
+	if resp, reply := w.request(http.MethodPost, "/v1/alarms/"+id+"/clear", night.Secret, `{}`); resp.StatusCode != http.StatusOK {
+		t.Fatal(reply)
+	}
+	w.eventually("it hears of the clear", func() bool { return receiver.about(id).Event == api.Closed })
+	if err := w.controls[2].Revise(&revoked, revision.Change{RevokeToken: "night"}); err != nil {
+		t.Fatal(err)
+	}
+	w.eventually("it hears that the alarm is open", func() bool { n := receiver.about(id); return n.Event == api.Opened && n.Alarm.Closed == nil })
+	w.dead[3].Store(true)
+	w.eventually("it hears of the next alarm", func() bool { return receiver.about("node-down-3-1").Event != "" })
+}
+
+func TestAProcessThatStartsWhileAShardIsDownStillTellsAllOfAnAlarm(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	s := w.servers[0]
+	inBackground(t, func(ctx context.Context) { s.followRecords(ctx, 1) })
+	w.dead[3].Store(true)
+	w.dead[4].Store(true)
+	spans := func(a api.Alarm) bool { return slices.Contains(a.Subregions, 3) && slices.Contains(a.Subregions, 4) }
+	w.eventually("both halves are known", func() bool {
+		return slices.ContainsFunc(s.alarmIndex().Open(), func(l *alarm.Listed) bool { return spans(*l.Alarm()) })
+	})
+	for _, c := range w.plan.ReplicasOf(1) {
+		w.kill(c)
+	}
+	notices := s.newIncidentNotices()
+	stories := notices.current(t.Context())
+	if !slices.ContainsFunc(stories, func(story []api.Notice) bool { return spans(story[len(story)-1].Alarm) }) || notices.whole() {
+		t.Errorf("it tells %+v, and takes that for all there is: %t", stories, notices.whole())
+	}
+}

@@ -1,0 +1,63 @@
+package control
+
+import (
+	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/shard/office"
+	"example.com/levee/internal/shard/view"
+)
+
+// Entries returns the alarms' events and the actions that the process answers for, and those
+// of the actions that are pending. Until it restarts, a process only appends to them.
+func (n *Node) Entries() (all []office.Entry, pending []api.Action) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.office.Entries()
+}
+
+// EpisodesOf returns the alarm history of an owned subregion. The caller must not change it.
+func (n *Node) EpisodesOf(subregion int) []alarm.Episode {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.layout.subregion(subregion).alarms.Episodes()
+}
+
+// ControlDownAfter is for how long a control process must have been silent to have an alarm.
+const ControlDownAfter = view.DownAfter
+
+// SawControl tells the process whether another control process answers. Control
+// processes share no link, so the host asks, about once a second.
+func (n *Node) SawControl(now roster.Time, index int, answers bool) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	answers = answers && n.OtherRelease(message.ControlAddr(index)) == "" && !n.peers.limps(index) // or it answers, but reads nothing in time
+	n.watcher.WatchControl(index, answers || !n.reopening.latest().HasControl(index))
+}
+
+// MissedControl counts the silence of a process that another is to tell of, in case that one fails before it has.
+func (n *Node) MissedControl(now roster.Time, index int) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	n.watcher.MissedControl(index)
+}
+
+// Rules returns those in force, with their defaults filled in.
+func (n *Node) Rules() *api.Rules {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.watcher.Rules()
+}
+
+// Recorded returns the owned subregions of which this start of the process has recorded something.
+func (n *Node) Recorded() (subregions []int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, sub := range n.layout.ownedSubregions() {
+		if len(n.office.Written(sub.view)) > 0 {
+			subregions = append(subregions, sub.index)
+		}
+	}
+	return subregions
+}

@@ -1,0 +1,447 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
+
+// kPa gives what some sensors read. The others read 83.4, and one that is given 0 sends nothing.
+type kPa map[roster.SensorID]float64
+
+// nextReports passes to the end of the next period, and returns subregion 2's reports of it.
+func (r *rig) nextReports(values kPa) (reports []*report.Report) {
+	p := roster.Period(r.now().Add(1).Sub(r.Plan.Start) / r.Plan.Period)
+	r.at(r.Plan.PeriodStart(p+1) - 1)
+	for id := roster.SensorID(20); id < 30; id++ {
+		rep := readingOf(id, p)
+		value, given := values[id]
+		if given {
+			rep.Value = roster.ValueOf(value)
+		}
+		if !given || value != 0 {
+			reports = append(reports, rep)
+		}
+	}
+	return reports
+}
+
+// flows has subregion 2 read so for some periods, and judges each.
+func (r *rig) flows(periods int, values kPa) {
+	for range periods {
+		r.log(r.nextReports(values)...)
+		r.watchDanger(r.sub.view)
+	}
+}
+
+// dangerAsks counts the calls for attention that subregion 2's dangers have made, on time or late.
+func (r *rig) dangerAsks() (asks int) {
+	for _, e := range r.sub.alarms.Episodes() {
+		if e.Kind == api.Danger || e.Kind == alarm.LateDanger {
+			asks += len(e.Asks)
+		}
+	}
+	return asks
+}
+
+// Sensors 21 and 29 are honest, and stand in water that rises from 100 kPa.
+func TestAFloodThatGrowsByHalfAsksAgainWhateverAFewSensorsClaim(t *testing.T) {
+	for name, lies := range map[string]kPa{
+		"nobody lies":              {},
+		"one is far out of reach":  {23: 3000},
+		"one is just out of reach": {23: 149},
+		"three agree":              {23: 3000, 25: 3000, 27: 3000},
+		"three make steps":         {23: 145, 25: 210, 27: 310},
+	} {
+		for _, once := range []bool{false, true} {
+			for _, late := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s, once %v, late %v", name, once, late), func(t *testing.T) {
+					r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{floodRule("high", api.LevelWarning)} })
+					water := func(level float64, lying bool) kPa {
+						values := kPa{21: level, 29: level}
+						for id, lie := range lies {
+							if lying {
+								values[id] = lie
+							}
+						}
+						return values
+					}
+					r.flows(1, water(100, true))
+					r.flows(20, water(100, !once))
+					r.flows(20, water(140, !once))
+					if asks := r.dangerAsks(); asks != 1 {
+						t.Fatalf("before it has grown by half, it has asked %d times", asks)
+					}
+					if late {
+						var backlog []*report.Report
+						for range 3 {
+							backlog = append(backlog, r.nextReports(water(155, !once))...)
+						}
+						r.flows(20, water(100, !once))
+						r.log(backlog...)
+						r.flows(20, water(100, !once))
+					} else {
+						r.flows(20, water(155, !once))
+					}
+					if asks := r.dangerAsks(); asks != 2 {
+						t.Errorf("once it has, it has asked %d times", asks)
+					}
+				})
+			}
+		}
+	}
+}
+
+// crowd is a subregion of 100 pressure sensors, in which some lie and the water lifts some others.
+type crowd struct {
+	*rig
+	sensors []roster.SensorID
+	lies    []float64
+	// walked is how many cells the honest sensors have moved.
+	walked uint8
+}
+
+func newCrowd(t *testing.T, lies []float64, more ...api.Rule) *crowd {
+	c := &crowd{lies: lies, rig: newRevisedRig(t, func(c *roster.Config) {
+		c.Reach, c.Sensors, c.Danger = 0, slices.Repeat([]int{200}, 5), append([]api.Rule{floodRule("high", api.LevelWarning)}, more...)
+		c.Remind = 24 * time.Hour // no reminder may pass for an ask about growth
+	})}
+	c.sensors = slices.DeleteFunc(slices.Clone(c.Plan.Members(2)[:200]), func(id roster.SensorID) bool { return c.Plan.Kind(id) != roster.Pressure })
+	return c
+}
+
+// next returns the next period's reports, in which the honest sensor of some number reads so much.
+func (c *crowd) next(wet int, level float64) (reports []*report.Report) {
+	p := roster.Period(c.now().Add(1).Sub(c.Plan.Start) / c.Plan.Period)
+	c.at(c.Plan.PeriodStart(p+1) - 1)
+	for i, id := range c.sensors {
+		rep := readingOf(id, p)
+		if rep.Subregion = 2; i < len(c.lies) {
+			rep.Value = roster.ValueOf(c.lies[i])
+		} else if i == len(c.lies)+wet%(len(c.sensors)-len(c.lies)) {
+			rep.Value, rep.X = roster.ValueOf(level), rep.X+c.walked
+		}
+		reports = append(reports, rep)
+	}
+	return reports
+}
+
+func (c *crowd) stands(periods, wet int, level float64) {
+	for range periods {
+		c.log(c.next(wet, level)...)
+		c.watchDanger(c.sub.view)
+	}
+}
+
+func TestNoNumberOfSensorsPutsAFloodsGrowthOutOfReach(t *testing.T) {
+	for name, lies := range map[string][]float64{
+		"four":                    slices.Repeat([]float64{3000}, 4),
+		"all but the one":         slices.Repeat([]float64{3000}, 99),
+		"four at each size":       slices.Repeat([]float64{140, 200, 300, 450, 700, 1000, 1500, 3000}, 4),
+		"one high, and some near": {3000, 180, 180, 180, 180},
+	} {
+		for _, late := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, late %v", name, late), func(t *testing.T) {
+				c := newCrowd(t, lies)
+				c.stands(20, 0, 100)
+				c.stands(20, 0, 140)
+				for step, level := range []float64{155, 240} {
+					if asks := c.dangerAsks(); asks != 1+step {
+						t.Fatalf("before %v kPa it has asked %d times", level, asks)
+					}
+					if late {
+						backlog := slices.Concat(c.next(0, level), c.next(0, level), c.next(0, level))
+						c.stands(20, 0, 100)
+						c.log(backlog...)
+						c.stands(20, 0, 100)
+					} else {
+						c.stands(20, 0, level)
+					}
+				}
+				if asks := c.dangerAsks(); asks != 3 {
+					t.Errorf("in the end it has asked %d times", asks)
+				}
+			})
+		}
+	}
+}
+
+// Another sensor walks into a steady boil in each period, for 70 minutes.
+func TestSensorsThatPassThroughABoilAskTwiceAnHourAtMost(t *testing.T) {
+	for name, k := range map[string]struct {
+		lies []float64
+		once bool
+		asks int
+	}{
+		"by itself":                 {lies: slices.Repeat([]float64{150}, 4), asks: 1},
+		"below a higher one":        {lies: slices.Repeat([]float64{300}, 4), asks: 4},
+		"after some claimed higher": {lies: slices.Repeat([]float64{3000}, 4), once: true, asks: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, k.lies)
+			if c.stands(1, 0, 150); k.once {
+				c.lies = slices.Repeat([]float64{150}, 4)
+			}
+			for wet := range int(70 * time.Minute / c.Plan.Period) {
+				c.stands(1, wet, 150)
+			}
+			if asks := c.dangerAsks(); asks != k.asks {
+				t.Errorf("it has asked %d times", asks)
+			}
+		})
+	}
+}
+
+func TestWetSoilPutsNoPressureOutOfReach(t *testing.T) {
+	soaked := floodRule("soaked", api.LevelWarning)
+	soaked.Kind = "moisture"
+	flood := floodRule("flood", api.LevelWarning)
+	flood.Above = new(50.0)
+	r := newRig(t, func(c *roster.Config) { c.Danger = []api.Rule{flood, soaked} })
+	r.flows(3, kPa{})
+	r.flows(3, kPa{20: 99})
+	before := r.dangerAsks()
+	if r.flows(3, kPa{20: 99, 21: 130}); r.dangerAsks() != before+1 {
+		t.Errorf("from 83 to 130 kPa, it asks %d times", r.dangerAsks()-before)
+	}
+}
+
+func TestAnAskAboutAnotherMeasureMakesNoSteadyPressureAskAgain(t *testing.T) {
+	soaked, low := floodRule("soaked", api.LevelWarning), floodRule("low", api.LevelWarning)
+	soaked.Kind = "moisture"
+	low.Above, low.Below = nil, new(10.0)
+	for name, values := range map[string]kPa{"moisture": {21: 200, 20: 99}, "a low pressure": {21: 200, 23: 2}} {
+		r := newRig(t, func(c *roster.Config) { c.Danger = []api.Rule{floodRule("high", api.LevelWarning), soaked, low} })
+		r.flows(3, kPa{21: 200})
+		if r.flows(20, values); r.dangerAsks() != 2 {
+			t.Errorf("with %s it has asked %d times", name, r.dangerAsks())
+		}
+	}
+}
+
+func TestADangerThatStandsUnmetAsksOnceWhenItGrows(t *testing.T) {
+	many, soaked := floodRule("many", api.LevelWarning), floodRule("soaked", api.LevelWarning)
+	many.Count, soaked.Kind = 7, "moisture"
+	for name, other := range map[string]kPa{"alone": {}, "beside wet soil": {20: 99}, "after a huge value": {29: 3000}} {
+		r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{many, soaked} })
+		boil := kPa{21: 100, 23: 100, 25: 100, 27: 100}
+		maps.Copy(boil, other)
+		r.flows(3, boil)
+		r.flows(20, kPa{21: 100, 23: 100})
+		before := r.dangerAsks()
+		if r.flows(20, kPa{21: 200, 23: 100}); r.dangerAsks() != before+1 {
+			t.Errorf("%s, from 100 to 200 kPa, it asks %d times", name, r.dangerAsks()-before)
+		}
+	}
+}
+
+func TestADangerThatStandsUnmetAsksWhenItGrowsBehindADeadNode(t *testing.T) {
+	many := floodRule("many", api.LevelWarning)
+	many.Count = 7
+	r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{many} })
+	r.flows(3, kPa{21: 100, 23: 100, 25: 100, 27: 100})
+	r.flows(20, kPa{21: 100, 23: 100})
+	before := r.dangerAsks()
+	for range 3 {
+		r.log(r.nextReports(kPa{21: 200, 23: 100})...)
+		r.primary.down = true
+		r.watchDanger(r.sub.view)
+	}
+	if r.dangerAsks() != before+1 {
+		t.Errorf("from 100 to 200 kPa, it asks %d times", r.dangerAsks()-before)
+	}
+}
+
+// The boil meets its rule at the east end of subregion 2, and one sensor in 3 stands in it too.
+func TestABoilOnABorderAsksWhenItGrowsOnItsSmallerSide(t *testing.T) {
+	for name, k := range map[string]struct {
+		cell uint8
+		late bool
+		peak float64
+	}{"on time": {1, false, 250}, "late": {1, true, 250}, "far from it": {200, false, 95}} {
+		local := floodRule("local", api.LevelWarning)
+		local.Count, local.Within = 4, 50
+		r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{local} })
+		next := func(beside float64) (own []*report.Report, other *report.Report) {
+			own = r.nextReports(kPa{21: 95, 23: 95, 25: 95})
+			for _, rep := range own {
+				rep.X = 254
+			}
+			other = readingOf(31, own[0].Period)
+			other.X, other.Value = k.cell, roster.ValueOf(beside)
+			return own, other
+		}
+		log := func(own []*report.Report, other *report.Report) {
+			r.log(own...)
+			r.logIn(3, r.entries(other)...)
+			r.watchDanger(r.sub.view)
+		}
+		steady := func() {
+			for range 20 {
+				log(next(95))
+			}
+		}
+		steady()
+		own, other := next(250)
+		if k.late {
+			steady()
+		}
+		log(own, other)
+		steady()
+		asks := map[float64]int{95: 1, 250: 2}[k.peak]
+		if peak := alarm.Incident(r.sub.alarms.Episodes()).Peak(); r.dangerAsks() != asks || peak.Value != k.peak || k.peak == 250 && peak.Subregion != 3 {
+			t.Errorf("%s: it has asked %d times, and the peak is %+v", name, r.dangerAsks(), peak)
+		}
+	}
+}
+
+// Two boils lie at the ends of subregion 2. A third comes and goes half way between, and its readings are late.
+func TestALateBoilBetweenTwoThatWereAskedAboutAsks(t *testing.T) {
+	for _, allLate := range []bool{false, true} {
+		c := newCrowd(t, nil)
+		var ends, middle []*report.Report
+		for period := range 40 {
+			var prompt []*report.Report
+			for i, rep := range c.next(0, 83) {
+				to := &prompt
+				if rep.X = uint8(i * 255 / len(c.sensors)); rep.X < 16 || rep.X > 240 {
+					if rep.Value = roster.ValueOf(100); allLate {
+						to = &ends
+					}
+				} else if rep.X/16 == 8 && period/4 == 5 {
+					rep.Value, to = roster.ValueOf(100), &middle
+				}
+				*to = append(*to, rep)
+			}
+			c.log(prompt...)
+			c.watchDanger(c.sub.view)
+		}
+		arrive := func(backlog []*report.Report) int {
+			for some := range slices.Chunk(backlog, 100) {
+				c.log(some...)
+			}
+			c.stands(20, 0, 83)
+			return c.dangerAsks()
+		}
+		if before, after := arrive(ends), arrive(middle); before == 0 || after != before+1 {
+			t.Errorf("all late %v: it asks %d times for the ends, and %d times in all", allLate, before, after)
+		}
+	}
+}
+
+func TestADangerThatStandsUnmetAsksOnceWhenABacklogShowsGrowth(t *testing.T) {
+	many := floodRule("many", api.LevelWarning)
+	many.Count = 7
+	for level, asks := range map[float64]int{140: 0, 300: 1} {
+		r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{many} })
+		r.flows(3, kPa{21: 100, 23: 100, 25: 100, 27: 100})
+		r.flows(20, kPa{21: 100, 23: 100})
+		before, backlog := r.dangerAsks(), r.nextReports(kPa{21: level, 23: 100})
+		for _, rep := range backlog { // each has that time judged again
+			r.flows(15, kPa{21: 100, 23: 100})
+			r.log(rep)
+		}
+		r.flows(15, kPa{21: 100, 23: 100})
+		if peak := alarm.Incident(r.sub.alarms.Episodes()).Peak(); r.dangerAsks() != before+asks || asks > 0 && peak.Value != level {
+			t.Errorf("at %v kPa it asks %d times, with the peak %v", level, r.dangerAsks()-before, peak)
+		}
+	}
+}
+
+// A boil lies at one end of subregion 2. Another comes and goes in the middle, within one period.
+func TestASecondBoilAsksOnceHoweverLateItsReadingsAre(t *testing.T) {
+	for late := range 12 {
+		c := newCrowd(t, nil)
+		var middle []*report.Report
+		for period := range 50 {
+			var prompt []*report.Report
+			for i, rep := range c.next(0, 83) {
+				to := &prompt
+				if rep.X = uint8(i * 255 / len(c.sensors)); rep.X < 16 {
+					rep.Value = roster.ValueOf(100)
+				} else if rep.X/16 == 8 && period == 20 {
+					rep.Value, to = roster.ValueOf(100), &middle
+				}
+				*to = append(*to, rep)
+			}
+			if period == 20+late {
+				prompt = append(prompt, middle...)
+			}
+			c.log(prompt...)
+			c.watchDanger(c.sub.view)
+		}
+		if asks := c.dangerAsks(); asks != 2 {
+			t.Errorf("%d periods late, it has asked %d times", late, asks)
+		}
+	}
+}
+
+// asksAsItGrowsTo200 counts those of a flood whose one honest sensor moves by so many cells meanwhile.
+func asksAsItGrowsTo200(t *testing.T, walked uint8, lies ...float64) int {
+	c := newCrowd(t, lies)
+	c.stands(20, 0, 100)
+	c.walked = walked
+	c.stands(20, 0, 200)
+	return c.dangerAsks()
+}
+
+func TestASensorThatRisesWhereItStandsAsksThoughLiarsHaveClaimedThatPeak(t *testing.T) {
+	if asks := asksAsItGrowsTo200(t, 0, 200, 200, 200, 200); asks != 2 {
+		t.Errorf("it has asked %d times", asks)
+	}
+}
+
+func TestASensorThatRisesWhereItStandsAsksWhateverTheEarlierAsksWere(t *testing.T) {
+	lies := slices.Repeat([]float64{200}, 4)
+	for name, before := range map[string]func(c *crowd){
+		"it was dry at the first": func(c *crowd) { c.stands(20, 0, 83) },
+		"one had a limit above it": func(c *crowd) {
+			c.stands(20, 0, 100)
+			if asks := c.sub.alarms.Latest(api.Danger).Asks; asks[len(asks)-1].Level != 2 {
+				t.Fatalf("the asks are %+v", asks)
+			}
+		},
+		"the liars rose in turn": func(c *crowd) {
+			c.lies = []float64{200, 200, 200, 200, 83}
+			c.stands(20, 0, 100)
+			c.lies[4] = 200
+		},
+	} {
+		for _, late := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, late %v", name, late), func(t *testing.T) {
+				extreme, limit := floodRule("extreme", api.LevelAction), 120.0
+				extreme.Above = &limit
+				c := newCrowd(t, lies, extreme)
+				before(c)
+				c.stands(20, 0, 100)
+				asks := c.dangerAsks()
+				if late {
+					backlog := slices.Concat(c.next(0, 200), c.next(0, 200), c.next(0, 200))
+					c.stands(20, 0, 100)
+					c.log(backlog...)
+					c.stands(20, 0, 100)
+				} else {
+					c.stands(60, 0, 200)
+				}
+				if more := c.dangerAsks() - asks; more != 1 {
+					t.Errorf("its rise has asked %d times", more)
+				}
+			})
+		}
+	}
+}
+
+func TestADrySensorThatLeapsWhereItStandsAsksThoughLiarsHaveClaimedThatPeak(t *testing.T) {
+	c := newCrowd(t, slices.Repeat([]float64{200}, 4))
+	c.stands(20, 0, 83)
+	if c.stands(20, 0, 200); c.dangerAsks() != 2 {
+		t.Errorf("it has asked %d times", c.dangerAsks())
+	}
+}

@@ -1,0 +1,214 @@
+package control
+
+import (
+	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/link"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/shard/budget"
+)
+
+// Receive handles a message from another control process, or from a storage node, which may be captured.
+func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
+	if from.Role == message.Control && n.peers.find(from) == nil { // such a link carries only digests
+		n.lock(now)
+		defer n.mu.Unlock()
+		n.carried.Receive(from, m)
+		return
+	}
+	p, about := n.peers.find(from), from
+	if p != nil && m.Relay != nil {
+		about, m = message.StorageAddr(m.Relay.Node), m.Relay.Message
+	}
+	node := n.layout.find(about)
+	if p == nil && node != nil {
+		m = n.admit(now, node, m)
+	}
+	// Signatures and tags are the costliest steps, and need no lock. Each batch remembers its verdict.
+	if p == nil && node == nil || m == nil || !signedlog.AllGenuine(m.SignedBatches(), n.public) {
+		return
+	}
+	checked := n.ledger.CheckTags(m.SignedBatches())
+	n.lock(now)
+	defer n.mu.Unlock()
+	n.mu.For(causeOf(m))
+	n.ledger.Expect(checked)
+	defer n.ledger.Expect(nil)
+	if p != nil {
+		p.heard(n.clock.Steady())
+	}
+	if node != nil {
+		n.stranding.heardNode()
+	}
+	current := n.screen(from, m)
+	switch {
+	case about.Role == message.Control:
+		n.receiveFromPeer(p, m, current)
+	case node == nil:
+	case m.Fetch != nil:
+		n.serveFetch(p, node, *m.Fetch, current)
+	case current, m.Vitals != nil:
+		n.receiveFromNode(p, node, m)
+	case p == nil && n.gossip.HearsOneNode(n.clock.Steady()):
+		n.overhear(node, m)
+	}
+}
+
+func causeOf(m *message.Message) budget.Cause {
+	switch {
+	case m.Push != nil || m.Batches != nil:
+		return budget.Batches
+	case m.SegmentReply != nil:
+		return budget.Segments
+	}
+	return budget.Messages
+}
+
+// receiveFromPeer takes another control process's message. Only readings need the revisions to be current.
+func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
+	switch {
+	case m.Leading != nil:
+		n.peers.hear(p, *m.Leading)
+	case m.AskTime != nil:
+		n.peers.tellTime(p, *m.AskTime)
+	case m.Time != nil:
+		n.peers.takeTime(p, *m.Time)
+	case m.Edition != 0:
+		p.edition = m.Edition
+	case m.Asks != nil && current:
+		n.links.takeAsks(p, m.Asks)
+	case m.Replies != nil && current:
+		n.links.takeReplies(p, m.Replies)
+	case m.Push != nil:
+		n.sharer.takePush(p, m.Push)
+	case m.Offer != nil:
+		n.sharer.takeOffer(p, m.Offer)
+	case m.Fetch != nil:
+		n.sharer.serve(p, *m.Fetch)
+	case m.Batches != nil && !m.Batches.Fetch.Log.Office && (!current || n.clock.Checking()):
+		n.sharer.takeBatches(p, catchup.Decline(m.Batches.Fetch, message.NotYet))
+	case m.Batches != nil:
+		n.sharer.takeBatches(p, m.Batches)
+	case m.Stored != nil && !n.LeavesWith(p.addr.Index):
+		n.office.Kept(p.addr, m.Stored)
+	case m.Horizon != nil:
+		n.history.TakeHorizon(m.Horizon)
+	case m.SegmentRequest != nil:
+		n.history.Catalog().Serve(p.addr, m.SegmentRequest)
+	case m.SegmentReply != nil:
+		n.history.Catalog().Take(n.clock.Steady(), p.addr, m.SegmentReply)
+	case m.Copies != nil:
+		n.history.Catalog().TakeCopies(n.clock.Steady(), p.addr, m.Copies)
+	case m.Audited != nil:
+		n.auditor.TakeAudited(m.Audited)
+	case m.Denied != nil:
+		n.auditor.TakePeersDenied(m.Denied)
+	default:
+		n.carried.Receive(p.addr, m)
+	}
+}
+
+// receiveFromNode takes a storage node's message, which has come through its leader unless that is nil.
+func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Message) {
+	relayed := leader != nil
+	// What goes to the peers unchecked, ahead of their probes' replies, must fit one packet.
+	shared := func(s int) {
+		if !relayed && len(message.Encode(m)) <= link.MaxPacket {
+			n.peers.tell(s, node.relay(m))
+		}
+	}
+	switch {
+	case m.Status != nil && !relayed:
+		if !n.peers.gauge.Answered(n.clock.Steady(), node.addr.Index, m.Status.Serial) {
+			n.links.takeStatus(node, m.Status)
+		}
+	case m.Push != nil:
+		n.intake.takePush(leader, node, m.Push)
+	case m.Batches != nil:
+		n.intake.takeBatches(leader, node, m.Batches)
+	case m.Stored != nil && m.Stored.Log.Office:
+		shared(m.Stored.Log.Subregion)
+		n.office.Stored(node, m.Stored)
+	case m.Stored != nil:
+		n.replicator.passShares(node, m.Stored, relayed)
+	case m.Receipts != nil:
+		n.replicator.passReceipts(node, m.Receipts, relayed)
+	case m.Answer != nil:
+		n.auditor.TakeAnswer(node, m.Answer)
+	case m.SegmentReply != nil:
+		n.history.Catalog().Take(n.clock.Steady(), node.addr, m.SegmentReply)
+	case m.Horizon != nil && !n.intake.doubts(node, m.Horizon):
+		n.history.TakeHorizon(m.Horizon)
+	case m.Carried != nil:
+		n.takeCarried(node, m.Carried)
+	case m.Remind != nil && relayed:
+		n.follower.remind(leader, node, m.Remind)
+	case m.Errand != nil && !relayed:
+		n.takeErrand(node, m.Errand)
+	case m.Vitals != nil:
+		shared(node.addr.Index)
+		n.watcher.TakeVitals(node.addr, *m.Vitals)
+	}
+}
+
+// serveFetch answers a storage node, or else a peer that wants what that node claims to hold.
+// A peer is never told that there is nothing: only the node's own word can refute its claim.
+func (n *Node) serveFetch(p *peer, node *storageNode, f message.Fetch, current bool) {
+	source, _ := node.source(f.Log)
+	now, reply := n.clock.Steady(), catchup.Decline(f, message.NotYet)
+	switch {
+	case source == nil && p == nil:
+		return
+	case source == nil:
+		reply.Declined = message.AskHolder
+	case p != nil && !f.Log.Office && n.peers.spares(p):
+	case current && p != nil && f.Tips:
+		n.Out.Send(p.addr, node.relay(&message.Message{Batches: source.ServeClaim(f)}))
+		return
+	case current && (p != nil || node.served.Left(now)):
+		reply = catchup.Serve(source.Archive, f)
+	}
+	if p == nil {
+		node.served.Spend(now, catchup.ServeCost(reply))
+		n.Out.Send(node.addr, &message.Message{Batches: reply})
+		return
+	}
+	if reply.Declined == message.Served && len(reply.Batches) == 0 {
+		reply.Declined = message.AskHolder
+		if source.Credible() && node.led() {
+			reply.Declined = message.NotYet
+		}
+	}
+	n.Out.Send(p.addr, node.relay(&message.Message{Batches: reply}))
+}
+
+// Connected implements message.Node.
+func (n *Node) Connected(now roster.Time, who message.Addr) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	n.carried.Connected(who)
+	n.gossip.Connected(n.clock.Steady(), who)
+	if node := n.layout.find(who); node != nil {
+		n.links.connected(node)
+	} else if p := n.peers.find(who); p != nil {
+		if edition := n.Plan.Edition(); edition > 0 {
+			n.Out.Send(who, &message.Message{Edition: edition})
+		}
+		n.sharer.connected(p)
+		n.comparer.connected(p)
+		n.history.Catalog().PeerReconnected(who)
+		n.shareVitals(p)
+	}
+}
+
+// Disconnected implements message.Node.
+func (n *Node) Disconnected(now roster.Time, who message.Addr) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	if node := n.layout.find(who); node != nil {
+		n.links.broken(node)
+	} else if p := n.peers.find(who); p != nil {
+		n.peers.hear(p, message.Leading{})
+	}
+}

@@ -1,0 +1,28 @@
+package office
+
+import (
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/shard/view"
+)
+
+// placeSuspects gives an event the place at which the sensors that it suspects
+// were last heard. A storage node's place is its subregion.
+func (o *Office) placeSuspects(s int, e *alarm.Event) {
+	if len(e.Suspects)+len(e.Proven) == 0 {
+		return
+	}
+	for home := range o.plan.Around(s).All {
+		if !o.plan.Widen(o.layout.Owned, o.plan.Reach).Contains(home) {
+			continue
+		}
+		e.KM = e.KM.Join(view.LastHeardAt(slices.DeleteFunc(o.ledger.Sensors(home, o.clock.Now()), func(o api.Sensor) bool {
+			name := message.SensorName(roster.SensorID(o.Sensor))
+			return !slices.Contains(e.Suspects, name) && !slices.Contains(e.Proven, name)
+		})))
+	}
+}
