@@ -143,7 +143,7 @@ func (o *dangerMonitor) watch(l evaluation, turn int) {
 	for _, r := range gravestFirst(rules) {
 		every := max(1, min(int(r.Step()/view.Heartbeat), int(danger.Usual(o.plan, l.subregion, r.Measures, r.Window()))/readEachBeat))
 		if every == 1 || o.longWindowDue(l, r, turn, every) {
-			l.due = every > 1 || turn%int(danger.Step/view.Heartbeat) == 0
+			l.due = every > 1 || (turn+l.subregion/10)%int(danger.Step/view.Heartbeat) == 0 // the subregions of one beat take different seconds
 			o.judge(o.where(l, r), r)
 		}
 	}
