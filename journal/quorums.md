@@ -1,0 +1,98 @@
+# Who must answer
+
+## The problem
+
+In 0.6.0 nearly every quorum was "every control process". That made the argument short, and everything wide: one local acknowledgement made 5S − 2 calls among S shards, a new disk refused
+named tokens until all had answered, and so did a change of `retention`. Of a hundred machines one is often lost, so "every process" is a quorum that a nation seldom has.
+
+Three rules must outlive the change. Confirmed means on two disks. Every quorum meets every set of disks that can confirm. No lock-out is undone.
+
+A *lock-out* is the revocation of a token or sensor, a rotation or a rekey. A process's *partners* are the other replicas of its shard, and its standby once there are standbys.
+Where shards have no replicas, they are all the other control processes, as before: only replicas are sure to be on two machines.
+
+## The decision
+
+| What | Who must answer | If they do not |
+|---|---|---|
+| An acknowledgement, clear, note or order | Each shard that it names. There: the process that takes it, and a holder of the office log, or a partner while the holders are out | 503, and safe to repeat |
+| A list | Each shard that it names, and those beside them. There: the holders, or every partner | It names what it may lack |
+| The token of an action | Every replica of the taker's shard that is not known to be down. If none answers, any process that the taker has a link with | 503 |
+| A named token, after a start or a pause | Most of the shard's storage nodes, or every partner, if none of those has a new disk | 503, and the built-in tokens go on |
+| A named token, on a new or copied disk | Most of the shard's storage nodes, and every partner | The same |
+| A new token, or rules | The taker and a storage node. For a token, a partner will do while storage is out. All processes are told, and the reply names those that were not | 503, or status 3 |
+| A lock-out | The taker and a storage node, and then **every shard must hold it** | It is in force where it is known. The command names the shards that lack it, and exits with 3 |
+| The webhook's key | Every process, or all the storage of its shard, as before. A key cannot be taken back, and is rarely fetched | 503 |
+| A change of the plan | [Most shards](#a-change-of-the-plan). For now, still every process and most storage nodes | Status 3 |
+
+A shard **holds** a revision once it is on the disks of
+
+- **A:** one of its processes and all that one's partners, or
+- **B:** one of its processes and most of its storage nodes.
+
+A serves while storage is out, and B while a replica is dead. A shard with both troubles does not hold it, and is named.
+
+## Why the quorums meet
+
+0.6.0 confirmed a revocation on one control disk and *one* storage node, and let a process that had been away go by *one* storage node. Those need not be the same node. It rested on everybody being told as well.
+Once a shard goes by its own word, the two sides must really meet. Take a process p of a shard that holds a lock-out.
+
+| p | Has heard | Meets A in | Meets B in |
+|---|---|---|---|
+| Has kept its disk, and been away | Most storage nodes | Its own disk | A storage node |
+| The same | Every partner, none with a new disk | Its own disk | The process that had it |
+| Has a new disk | Most storage nodes and every partner | A partner | A storage node |
+| Has been running | Nothing more, for a query | Its own disk | Nothing, while it is cut off from its partners and storage |
+
+The last cell is what a cut-off site has always been allowed: it answers a revoked token's queries until it hears. Its links tell it unasked, so that lasts no longer than the cut.
+
+The token of an action needs no quorum that meets, because a wrong yes is undone. The action names its token, and is withdrawn when the lock-out arrives. Asking the twin only makes that rare, and shows that
+the process is not alone. What cannot be undone keeps a quorum that meets: the webhook's key, and the plan.
+
+An action is as it was. It is on the taker and a holder, or on the taker and a partner, all of one shard. A list that has compared with the holders and partners meets both, and nothing outside the shard ever counted.
+
+**No lock-out is undone,** for two reasons that need no quorum. Revisions are a set that only grows, and a lock-out counts even when its author's token proves void. The table adds that a shard which held one
+does not act as if it had not, after any one lost disk.
+
+**What it does not cover.** The storage node in which two majorities meet may be captured, or have lost its disk too. But a revision goes to every node that is up, so the majorities meet in a single node only
+when half of the shard's storage was out at the writing, and the other half at the reading. A volume that goes back to a snapshot looks like a kept disk, and then forgets an A. That is why a lock-out
+also needs a storage node somewhere, from which it spreads again.
+
+**Given up.** A shard that the command has named may take the token until it hears, also after a start. It hears from the shards beside it, or from any process that reaches it again.
+And a process that has been away, whose twin is dead, now needs most of its storage nodes before it takes a named token, where one did.
+
+## With standbys
+
+The first idea was that a standby is a partner from when it records its waking until it records its sleep. That fails when a partition only looks like a loss. The replicas are cut off from storage, so they
+cannot read that it has woken. They hold a lock-out by A between the two of them, and the standby goes by storage, which lacks it.
+
+So **a standby is always a partner, awake or not.** It keeps its revisions current anyway. Asleep, it answers a list at once that it has nothing, which is true since it sleeps only after it has handed everything over.
+
+- It may be left out of a quorum only if most of the shard's storage nodes, asked since the question arose, have no waking without a sleep. It records both on most of them, and confirms nothing before.
+  That holds for those who *read*. A always needs it, since it may wake later.
+- When it wakes it is a process that has been away, with its disk: most storage nodes will do, and it waits for no dead replica. With a new disk it takes only the built-in tokens until a replica answers or is replaced.
+- An enrolment that two holders confirm needs every replica, and so needs the standby too, which keeps the record while it sleeps.
+- It confirms together with a replica only if the two are on different machines.
+
+## A change of the plan
+
+Two changes of one edition must not both be settled. The voters could be:
+
+| Voters | Why not, or why |
+|---|---|
+| Every process | What there is. If each is up 99.9% of the time, it can be had 95% of the time at 25 shards and 78% at 125, and hardly ever in a storm |
+| Most storage nodes of the network | Two majorities can meet in one node, which may be captured, and a storm takes a third of them |
+| Most control processes | One site has half of them |
+| Most shards, each by "holds" | Chosen. Two majorities meet in a shard, and within it the table above applies |
+
+A shard's vote is a write and a read: it holds the claim, and then tells all that one of the quorums in the table knows. The three steps stay, with two changes, since an amendment
+may now lie at a process that the next claim never asks.
+
+1. An amendment is settled only once most shards hold it, and none of them then knows a later claim of its edition. So a later claim either finds the amendment, or stops its settlement.
+2. A setting comes into force when it is settled, and not when it is taken. A shorter retention cannot be undone.
+
+A shard that has missed a setting runs under the one before, which is safe for all but `retention`: a shard that has missed a *longer* one goes on deleting. So that command exits with 0 only once every shard holds it, like a lock-out.
+
+Growth and a change of replicas also need every process of the shards that they change and of those beside them, since one that missed a growth would call a part `complete` that owes new slots. Two growths
+could give out the same ids, so a shard's vote on growth counts only by A, which rests on no storage node.
+
+None of this section is built. Until it is, a change needs every process, which is a quorum of this kind too.
