@@ -18,7 +18,7 @@ when they were written. The [manual](../README.md#documentation) describes it as
 
 ## Bugs
 
-Each file says how its bug showed, the cause, the fix, its cost and its tests. The numbered ones were found in 0.3.0 by directed searches, which models made, unless the file says otherwise. What is left of a bug is among the [known issues](../README.md#known-issues).
+Each file says how its bug showed, the cause, the fix, its cost and its tests. The numbered ones were found in 0.3.0 by directed searches, which models made, unless the file says otherwise. What is left of a bug is among the [known issues](../docs/known-issues.md).
 [The check of every promise](promise-check.md) has the runs on real processes, and [the cost of the fixes](cost-of-the-fixes.md) has the figures before and after.
 - [Three drills of seed 64811](three-drills-of-64811.md): a link at its margin, and two faults of the recorder.
 
@@ -740,6 +740,13 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [A network with a past](a-network-with-a-past.md)
 - [4,000 seeds from 9800000](campaign-from-9800000.md)
 - [Riding out a hurricane](hurricane.md)
+
+## A national surge
+
+- [Where the time goes: a million sensors on 0.6.0](time-0.6.0.md)
+- [Places: cells, blocks, districts, shards and breaks](places.md)
+- [Who must answer](quorums.md)
+- [One change of the stored format](one-format.md)
 
 ## Measurements and the code's shape
 
