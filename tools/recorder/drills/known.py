@@ -1,4 +1,4 @@
-"""Drills of the faults behind the README's known issues. Each names what it must break for as long as its issue stands."""
+"""Drills of the faults behind the manual's known issues. Each names what it must break for as long as its issue stands."""
 
 from drills.kit import drill, scenario, strike
 from recording.run import Run

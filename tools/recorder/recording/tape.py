@@ -54,7 +54,7 @@ class Tape:
         self.put("expect", s=now(), promise=promise, rule=rule, holds=bool(holds), text=str(text))
 
     def known_issue(self, issue: str, promise: str, rule: str, words: str = "") -> None:
-        """Says that the drill must break this rule, for one of the README's known issues. Only a breach that has these words counts."""
+        """Says that the drill must break this rule, for one of the manual's known issues. Only a breach that has these words counts."""
         self.say("known-issue", issue=issue, promise=promise, rule=rule, words=words)
 
     def write(self, name: str, text: str) -> str:
