@@ -41,3 +41,8 @@ Later features of this release need no further change of format, since no releas
 
 Once an upgrade has succeeded, `levee upgrade` with 0.6.0 is refused. The way back is to restore the copies.
 After a failed start, 0.6.0 may post an event again under another id, or ask again about a danger that was acknowledged in those seconds.
+
+## What went with it
+
+The events that 0.6.0 recorded only for 0.5.0 to read are no longer written, nor is its note of a webhook order that 0.5.0 must not obey. Stored ones are still passed over.
+The second wording of each notice has to stay until notices are made from cells. Each disk's record of what it has posted goes by ids that hash that wording, so without it an upgrade would post every past story again.

@@ -20,6 +20,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/platform/release"
 	"example.com/levee/internal/run/cluster"
@@ -450,4 +451,49 @@ func TestKnownIssueASupervisorThatCrashesAfterItsTrialDoesNotGoBack(t *testing.T
 	case <-upgrade.exited:
 	}
 	known.Issue(t, found)
+}
+
+// setFormat gives directories the format that an earlier release left.
+func (f fleet) setFormat(format int, dirs ...string) {
+	for _, dir := range dirs {
+		var manifest map[string]json.RawMessage
+		f.must(files.ReadChecked(filepath.Join(dir, deploy.ManifestFile), &manifest))
+		manifest["format"] = json.RawMessage(fmt.Sprint(format))
+		f.must(files.RewriteChecked(filepath.Join(dir, deploy.ManifestFile), manifest))
+	}
+}
+
+func (f fleet) requireFormat(want int, dirs ...string) {
+	f.Helper()
+	for _, dir := range dirs {
+		var manifest struct{ Format int }
+		f.must(files.ReadChecked(filepath.Join(dir, deploy.ManifestFile), &manifest))
+		if manifest.Format != want {
+			f.Fatalf("%s is in format %d, and not %d", dir, manifest.Format, want)
+		}
+	}
+}
+
+// Release 0.6.0 refuses any format above 3.
+func TestTheFormatRisesOnlyOnceAnUpgradeHasSucceeded(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, fleetMachines...)
+	f.startOld()
+	dirs := append(slices.Collect(maps.Values(f.shares)), f.dir)
+	f.setFormat(2, dirs...)
+
+	f.install("broken", "radio", append(fleetHosts, "desk")...) // every machine but one starts
+	f.upgrade(1, "The old program is answering again")
+	f.requireFormat(2, dirs...)
+
+	f.install("new", "none", append(fleetHosts, "desk")...)
+	f.upgrade(0, "it is answering")
+	f.requireFormat(4, dirs...)
+	f.requireFormat(2, filepath.Join(f.shares["a"], deploy.FallbackDir))
+
+	// A machine that missed the upgrade gets the new release by a restart.
+	f.ups["c"].end(syscall.SIGTERM)
+	f.setFormat(2, f.shares["c"])
+	f.start("c")
+	f.requireFormat(4, f.shares["c"])
 }

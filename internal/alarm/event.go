@@ -147,7 +147,7 @@ type Event struct {
 	UntilEnd bool `cbor:",omitempty"`
 	// AndReminders says that the action also covers the reminders from before the asks that it lists whole, if those are as many as it may.
 	AndReminders bool `cbor:",omitempty"`
-	// ForEarlier marks an event that only release 0.5.0 is to apply: see going_back.go.
+	// ForEarlier marks an event that release 0.6.0 recorded only for 0.5.0 to read. It is never applied.
 	ForEarlier bool `cbor:",omitempty"`
 }
 

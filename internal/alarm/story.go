@@ -25,8 +25,8 @@ type wording int
 
 const (
 	inFull wording = iota
-	// forID is just what release 0.5.0 says of the same records. It computes the ids too after an upgrade has gone
-	// back, and posts each event whose id differs. So whatever is added to an alarm must be left out of this wording.
+	// forID is just what release 0.5.0 said of the same records. A disk's record of delivered notices goes by ids that
+	// hash this wording, and a notice whose id differs is posted again. So whatever is added to an alarm must be left out of it.
 	forID
 )
 

@@ -167,7 +167,6 @@ func (w *Watcher) raiseCut(index int, who string) {
 	if ev := keeper.Alarms.Raise(w.clock.Date(), alarm.Finding{Kind: api.ControlDown, Cause: cutCause(who, w.index), Process: who,
 		Reason: fmt.Sprintf("Control %d cannot reach control %d, though another process has.", w.index, index)}); ev != nil {
 		w.office.RecordEvent(keeper, ev)
-		w.office.RecordEvent(keeper, ev.EndForEarlier())
 	}
 }
 

@@ -30,17 +30,3 @@ func TestARemovedReplicasAlarmsEnd(t *testing.T) {
 		t.Errorf("%d are open, and not just those of control 1", len(open))
 	}
 }
-
-func TestTheAlarmForACutBetweenTwoReplicasClosesAfterGoingBack(t *testing.T) {
-	r := newRig(t, func(c *roster.Config) { c.Replicas = 3 })
-	r.watcher.raiseCut(1, "control 1")
-	var asEarlierReads []alarm.Event
-	for _, filed := range r.Layout.Keeper().Alarms.Events() {
-		ev := *filed
-		ev.ForEarlier = false
-		asEarlierReads = append(asEarlierReads, ev)
-	}
-	if now, back := r.Layout.Keeper().Alarms.Open(), alarm.Episodes(0, asEarlierReads); len(now) != 1 || len(back) != 1 || back[0].Open() {
-		t.Errorf("%d are open now, and 0.5.0 reads %+v", len(now), back)
-	}
-}

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 )
@@ -128,7 +127,7 @@ func (r *Root) updatePlacement() error {
 // release writes the manifest, and lets the sensors of so many steps of growth have their keys.
 func (r *Root) release(steps int) error {
 	r.manifest.Keyed = steps
-	return files.RewriteChecked(r.File(ManifestFile), r.manifest)
+	return r.writeManifest(r.manifest)
 }
 
 // settledGrowth counts the steps of growth whose sensors may be given keys.

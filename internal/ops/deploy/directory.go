@@ -15,11 +15,6 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// format numbers the layout of a cluster's directory. Format 1 differs only in
-// having no checksums and no RootKeys, and in that each share lists every machine.
-// An amended network is in format 3, so that no earlier release runs it under its first plan.
-const format, amendedFormat = 2, 3
-
 // manifest is network.json: what every process may know. It is written last,
 // so a directory that has one is whole.
 type manifest struct {
@@ -75,8 +70,8 @@ func Open(path string) (*Directory, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if m.Format < 1 || m.Format > amendedFormat || m.RadioSize < 1 {
-		return nil, fmt.Errorf("%s is in format %d; this version of levee reads formats 1 to %d", path, m.Format, amendedFormat)
+	if m.Format < 1 || m.Format > format || m.RadioSize < 1 {
+		return nil, fmt.Errorf("%s is in format %d; this version of levee reads formats 1 to %d", path, m.Format, format)
 	}
 	d, err := m.at(path)
 	if err == nil && !m.Stamped {
@@ -122,7 +117,7 @@ func (d *Directory) with(changes revision.Placement, plan *roster.Plan) *Directo
 	d.changes.learn(changes)
 	amended := *d
 	if amended.Plan = plan; plan != d.Plan {
-		amended.manifest.Format, amended.manifest.Amendments = amendedFormat, amended.Plan.Amendments()
+		amended.manifest.Format, amended.manifest.Amendments = max(d.manifest.Format, amendedFormat), amended.Plan.Amendments()
 	}
 	return &amended
 }

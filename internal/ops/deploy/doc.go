@@ -55,8 +55,7 @@
 //   - A machine does not answer, but its subregions are up, or no control machine of a shard answers (status 3):
 //     Nothing changes. --leave-behind goes on, and those subregions are unavailable until their machines follow.
 //   - A process of the new release fails to start (status 1): The machines go back to the old program, and lose
-//     nothing. Install that again. If the release has changed the stores' format, the levee stays blind until you go
-//     back.
+//     nothing. Install that again.
 //   - The network is not answering after a minute (status 3): The command says what it waits for. Give it again to
 //     wait longer, or go back. If the upgrade is not the cause, add --ignore-down.
 //

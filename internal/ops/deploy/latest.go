@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 )
@@ -46,7 +45,7 @@ func (d *Directory) CatchUp() (*Directory, error) {
 		return d, nil
 	}
 	latest.manifest.Changes = latest.changes.get()
-	return latest, files.RewriteChecked(d.File(ManifestFile), latest.manifest)
+	return latest, d.writeManifest(latest.manifest)
 }
 
 // follows reports whether a manifest has a later plan than another of its era, or the same with more sensors keyed.

@@ -162,7 +162,7 @@ func TestAnotherFormatIsRefused(t *testing.T) {
 	if err := files.WriteJSON(filepath.Join(dir, ManifestFile), manifest{Format: format + 1}); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "in format 3") {
+	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "in format 5") {
 		t.Fatalf("got %v", err)
 	}
 }

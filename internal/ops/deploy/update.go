@@ -81,7 +81,7 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 	if err := files.SyncFilesystem(d.Path); err != nil {
 		return nil, err
 	}
-	return rekeyed, files.RewriteChecked(d.File(ManifestFile), u.Manifest)
+	return rekeyed, d.writeManifest(u.Manifest)
 }
 
 // replaces reports whether the keys are of a later generation, for another address, or for a roster that has grown.

@@ -66,15 +66,7 @@ func (u *Upgrade) withHosts(ctx context.Context, do func([]Host) error) error {
 // Discard removes every machine's fallback.
 func (u *Upgrade) Discard(ctx context.Context) error {
 	return u.withHosts(ctx, func(hosts []Host) error {
-		ctx, cancel := context.WithTimeout(ctx, updateTimeout)
-		defer cancel()
-		if err := errors.Join(u.each(hosts, func(_ int, machine remote) error {
-			reply, err := machine.call(ctx, http.MethodDelete, upgradePath, u.stamped(UpgradeOrder{}))
-			if err != nil {
-				return err
-			}
-			return reply.Close()
-		})...); err != nil {
+		if err := u.tell(ctx, hosts, http.MethodDelete); err != nil {
 			return fmt.Errorf("%w\nAny other machine has removed its copy. For the rest, %w", err, ErrUnfinished)
 		}
 		u.Report("No machine keeps a copy to go back to any more.")
@@ -126,6 +118,9 @@ func (u *Upgrade) Run(ctx context.Context) error {
 			return u.goBack(ctx, due, err)
 		} else if err != nil {
 			return fmt.Errorf("%w\nTo go back, see Upgrading in docs/runbooks.md. If the upgrade is not the cause, add --ignore-down. To wait longer, %w", err, ErrUnfinished)
+		}
+		if err := errors.Join(u.network.RaiseFormat(), u.tell(ctx, reached, http.MethodPut)); err != nil {
+			return fmt.Errorf("%w\nThe network is answering, but an earlier release could still open a directory. To prevent that, %w", err, ErrUnfinished)
 		}
 		outcome, err := u.outcome(ctx)
 		u.Report("%d of %d machines run %s, %s.", len(reached), len(hosts), u.Program, outcome)

@@ -22,6 +22,7 @@ import (
 // header once it is prepared. The call stays open: `true` then has the machine restart, and anything else calls that off.
 // So all that is slow or may fail comes first, and an order lives no longer than the TLS session in which the
 // root has proved itself. DELETE /upgrade, with an UpgradeOrder for its era, removes the fallback.
+// PUT /upgrade, with the same, raises the directory's format, after which no earlier release can take over.
 const upgradePath = "/upgrade"
 
 // MachineState is how far a machine has come.
@@ -102,6 +103,19 @@ func (u *Upgrade) stamped(o UpgradeOrder) io.Reader {
 	o.Era, o.ManifestEra = u.network.issuer.book.State().Era, u.network.Era()
 	text, _ := json.Marshal(o) // strings and numbers always encode
 	return bytes.NewReader(text)
+}
+
+// tell makes one call to each machine, with an order that gives only the root's era.
+func (u *Upgrade) tell(ctx context.Context, hosts []Host, method string) error {
+	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
+	defer cancel()
+	return errors.Join(u.each(hosts, func(_ int, machine remote) error {
+		reply, err := machine.call(ctx, method, upgradePath, u.stamped(UpgradeOrder{}))
+		if err != nil {
+			return err
+		}
+		return reply.Close()
+	})...)
 }
 
 // order restarts the machines if every one of them is prepared to, and otherwise none.

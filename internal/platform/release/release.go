@@ -8,7 +8,7 @@ import (
 
 // Name is that of the newest section of the changelog. Only processes with the same one are linked.
 // Only tests change it, to be another release.
-var Name = "0.6.0"
+var Name = "0.7.0"
 
 // Version is the release, followed by the commit if Go recorded one: "0.6.0+0123456789ab".
 // A build from an archive, or with -buildvcs=false, has no commit.

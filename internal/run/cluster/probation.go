@@ -63,3 +63,13 @@ func (c *Cluster) endProbation() {
 		c.notify("a later start that fails may go back to the last program: %v", err)
 	}
 }
+
+// raiseFormat follows the start of the processes. After an upgrade the command raises the format instead, since it may yet take this machine back.
+func (c *Cluster) raiseFormat() {
+	if s := c.options.Succession; c.onProbation || s != nil && s.Inherited {
+		return
+	}
+	if err := c.Directory().RaiseFormat(); err != nil {
+		c.notify("an earlier release could still open this directory: %v", err) // the disk may be full
+	}
+}

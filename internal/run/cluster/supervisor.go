@@ -190,6 +190,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	c.addChecksums()
+	c.raiseFormat()
 	c.info.SupervisorToken = rand.Text()
 	c.info.Supervisor, err = c.serveFaults()
 	if err != nil {

@@ -94,6 +94,7 @@ func (c *Cluster) serveUpgrades(mux *http.ServeMux) {
 	if c.options.Succession != nil {
 		mux.HandleFunc("GET /upgrade", c.answerRoot(c.giveState))
 		mux.HandleFunc("POST /upgrade", c.answerRoot(c.takeOrder))
+		mux.HandleFunc("PUT /upgrade", c.answerRoot(c.takeOrder))
 		mux.HandleFunc("DELETE /upgrade", c.answerRoot(c.takeOrder))
 	}
 }
@@ -128,8 +129,13 @@ func (c *Cluster) takeOrder(w http.ResponseWriter, r *http.Request) error {
 	if s.ordered.Load() != nil {
 		return errors.New("it is restarting already")
 	}
-	if r.Method == http.MethodDelete {
+	switch r.Method {
+	case http.MethodDelete:
 		return d.DiscardFallback()
+	case http.MethodPut:
+		c.updating.Lock()
+		defer c.updating.Unlock()
+		return d.RaiseFormat()
 	}
 	next, err := c.prepare(order)
 	if err != nil || call.Flush() != nil || !s.awaitWord(words) {

@@ -114,8 +114,6 @@ func (a *webhookAddress) share(ctx context.Context) {
 		}
 		s.Wake()
 		s.Log.Info("the network has been told of the webhook that this process was given", "in_force", change.Webhook != nil)
-	} else if a.order != "" {
-		s.Node.Deliveries().SetObeyed(a.order)
 	}
 }
 

@@ -22,7 +22,6 @@ var (
 	deliverSinceKey = []byte("Webhook/since")
 	beganKey        = []byte("Webhook/began")
 	deliverToKey    = []byte("Webhook/sealed address")
-	obeyedKey       = []byte("Webhook/obeyed")
 	// clearAddressKey is where earlier releases kept the address, unsealed.
 	clearAddressKey = []byte("Webhook/address")
 )
@@ -36,9 +35,6 @@ func (d Deliveries) Address() (sealed []byte) { return d.notes.disk.Get(deliverT
 
 // SetAddress records the webhook that this process was given. It is sealed, since any operator can fetch the store.
 func (d Deliveries) SetAddress(sealed []byte) { d.set(deliverToKey, sealed) }
-
-// SetObeyed records that an order is not to be carried out. Only 0.5.0 reads that, after going back: it obeys any other that no revision has.
-func (d Deliveries) SetObeyed(order revision.WebhookOrder) { d.set(obeyedKey, []byte(order)) }
 
 // SealOldAddress migrates a store that has the address in the clear. Purge takes a key's former values
 // out of the store's files. The key stays, blotted, until that is done, so that a crash only has it done again.

@@ -38,9 +38,6 @@ func (o *Office) ActOnAlarm(e alarm.Episode, a api.Action, by *revision.Bearer, 
 	}
 	asker := o.withdrawer.doubtDate(o.withdrawer.asker(by), a)
 	sub := o.layout.Subregion(e.Subregion)
-	for _, list := range sub.Alarms.ListReminders(answer) {
-		o.RecordEvent(sub, list)
-	}
 	o.Record(sub, Record{Action: &a, Event: answer, Asker: asker}, confirmed)
 	return nil
 }
