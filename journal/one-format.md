@@ -12,18 +12,22 @@ It must refuse such a directory. But `levee upgrade` takes every machine back to
 | The directory | Is raised |
 |---|---|
 | Is made by `init`, `up` or `hosts apply` | From the start |
-| Is started by `levee up` or its service | When its processes have all started |
-| Is started by `levee upgrade` | When the command has found the whole network answering, and so will not take it back. The command raises the authority's directory too, and exits with 0 only after both |
+| Is started by `levee up` or its service, unless an upgrade's start there has yet to end | When its processes have all started |
+| Is started by `levee upgrade` | When the command has found that the machines which it reached are answering, and so will not take them back. It raises the authority's directory first, and exits with 0 only after all. Given again, it finds them upgraded, and only raises |
 | Is the copy in `before-upgrade`, or a restore that nobody has started | Never. That is the way back |
 
 Nothing lowers it. An order from a directory that has not been raised leaves it as it is.
 
-Between the start and the raise, the new release is *on trial*, and two rules hold for everything that it stores:
+A model that had not written this attacked it, and the third rule and the backup's format came from that.
 
-1. **What limits a right is a new kind of record, and never a new field of an old kind.** A limited token is a revision that 0.6.0 takes for no change at all. So it knows no such token, and answers 401. This holds even if a directory is put together by hand.
-2. **A migration only adds until the directory has been raised.** What it replaces is deleted at a later start.
+Between the start and the raise, the new release is *on trial*, and three rules hold for everything that it stores:
 
-Whatever else is stored on trial must be something that 0.6.0 can pass over. An acknowledgement that it cannot read only makes it ask again.
+1. **What narrows anything is a new kind of record, and never a new field of an old kind.** A limited token is a revision that 0.6.0 takes for no change at all, so it answers 401. An acknowledgement of some cells must not read as one of a whole alarm.
+   Each such kind needs a test against a real 0.6.0. What 0.6.0 cannot safely pass over, such as a district's rules or a break, is refused on trial.
+2. **A migration only adds.** What it replaces is deleted at a start after the raise.
+3. **Every start migrates afresh,** and trusts nothing that an earlier trial derived. 0.6.0 may have run for a week in between.
+
+A backup that this release writes must be refused by 0.6.0 too, even from a copy of the authority's directory that was never raised. Its own format rises for that.
 
 Later features of this release need no further change of format, since no release lies between them.
 
@@ -39,6 +43,7 @@ Later features of this release need no further change of format, since no releas
 
 ## What it gives up
 
+A machine that has started well and is then restarted, while the command still waits for others, raises itself. If another then fails, that one machine cannot go back, and the command says so.
 Once an upgrade has succeeded, `levee upgrade` with 0.6.0 is refused. The way back is to restore the copies.
 After a failed start, 0.6.0 may post an event again under another id, or ask again about a danger that was acknowledged in those seconds.
 

@@ -31,26 +31,28 @@ A district may span shards, and a shard may hold several districts and levees. A
 
 ### A district that is added or redrawn later
 
-- State belongs to cells: step, generation, acknowledgement and clear. No border moves a cell, so a new district loses nothing, and asks nobody again.
-- An alarm is a view: the time for which some cell of one kind is open in one block. When a block is cut, the piece with its first subregion keeps the open alarm and its id.
-  The other piece is a new block. If it has open cells, its alarm opens at the cut's date, with their acknowledgements. The first piece's alarm closes only when it has no open cell, and that is told after the new one's opening.
+- Step and generation belong to cells, and no border moves a cell. So a new district loses nothing.
+- An alarm is the generations of one kind in one block that overlap. Its opening is recorded, and not worked out again. A generation joins the alarm that is open when it is recorded, so a late reading never moves an opening, joins two alarms or changes an id.
+- **An amendment that cuts a block, or gives it to another district, ends that block's open alarms.** Their open cells open new alarms at its date, in the new blocks, and only then do the old ones close. So the old desk gets its `closed`, and the new desk hears of the flood.
+  No acknowledgement crosses over: each such alarm asks once more.
 - A cut has a date, so the alarms before it stay as they were listed. A border that is taken away leaves its cut: two small blocks cost one more line in a list, while joining them would end an id.
 - The upgrade is the same step. Blocks begin at its date, and an alarm that is open then closes once its blocks have opened.
-- A replica that hears of the amendment late has told of some cells under the old id. Its next notice has the present state, as after any delay. Nothing is corrected.
+- A replica that hears of the amendment late has told of some cells under the old id. Its next notice has the present state, as after any delay. Nothing is corrected. An event's id ends in a hash of its body, so two replicas that differ never share one.
 
 ### What a district limits
 
-- A token names its district, and not its subregions. The shard that takes an action checks each cell, sensor or subregion in it against the plan that it runs under, and refuses the whole action if one lies outside. A district that it does not know holds nothing.
-- A sensor belongs to the district of its first subregion, wherever it has walked. Otherwise two districts could both claim it, or neither.
-- A subregion's rules are its district's, if that has applied any, and otherwise the network's. So no subregion is left without rules by another's edit.
-- A block's notices go to its district's webhook, and to the network's. Troubles of processes belong to no district: they go to the network's, and to each district that the process serves.
+- A token names its district by the edition of the plan that made it, so a name that is given out again revives nothing. It lists no subregions. The shard that takes an action checks each cell, sensor or subregion in it against the plan that it runs under, and refuses the whole action if one lies outside. A district that it does not know holds nothing.
+- Taking subregions from a district limits a right. So the command exits with 0 only once every shard whose subregions change hands [holds](quorums.md) the amendment.
+- A sensor belongs to the district of its first subregion, wherever it has walked. Otherwise two districts could both claim it, or neither. So a retirement does reach up to `Reach` subregions over the border, where that sensor's slots stop being gaps. It is the one thing that a district's token changes next door.
+- A subregion's rules are its district's, if that has applied any, and otherwise the network's. So no subregion is left without rules by another's edit. The reply to a change of the network's rules names the districts that keep their own, and a district's empty list means the network's. A length across a border is judged by each side's rules, as between any two subregions.
+- A block's notices go to its district's webhook, and to the network's. A storage node's troubles are its subregion's. Those of a control process or gateway belong to no district: they go to the network's, and to each district that the process serves.
 - Subregions that a growth adds are in no district until it or a later amendment names one.
 - Stretches stay what they are: names that may overlap, and limit nothing.
 
 ### Breaks
 
 A break is fixed when the subregions beside it are made, by `init` or `grow`, because backups, sensors' keys and their reach follow from it. A levee has at least three subregions, so that each has two backups on its own side.
-A branch is another levee, and a ring is cut once. A rule with `within` is not judged across a break.
+A branch is another levee, and a ring is cut once. A rule with `within` is not judged across a break. Links between control processes ignore breaks, since revisions spread along them. Only the last levee can be lengthened.
 
 ## Options that lost
 
@@ -66,3 +68,8 @@ A branch is another levee, and a ring is cut once. A rule with `within` is not j
 ## What it gives up
 
 A boil on a cut is two alarms, and a boil on the border of two cells opens both. A flood of 30 km is three or four alarms, which screens group.
+
+## What a second reading changed
+
+A model that had not written this attacked it. The first draft let a cut block's western piece keep its alarm, and let acknowledgements follow their cells. A flood that changed hands would then have paged nobody until its reminder.
+It also worked an alarm's opening out from its cells, which a late reading would have moved. The rules on names, on taking subregions away and on storage nodes came from that reading too.
