@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,8 +15,22 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// statusBroken is the exit status of a run that broke a promise.
-const statusBroken = 3
+// These are the exit statuses of a run that broke a promise, and of one that missed a guard that was required.
+const (
+	statusBroken = 3
+	statusMissed = 4
+)
+
+// addGuardsFlag adds --require-guards. The function that it returns fails if that is set and any guard was missed.
+func addGuardsFlag(cmd *cobra.Command) func(missed []string) error {
+	required := cmd.Flags().Bool("require-guards", false, "exit with status 4 if a guard is missed")
+	return func(missed []string) error {
+		if !*required || len(missed) == 0 {
+			return nil
+		}
+		return exitError{statusMissed, fmt.Errorf("missed guards: %s", strings.Join(missed, ", "))}
+	}
+}
 
 func checkCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -38,8 +54,9 @@ On many machines, check each zone where its truth is, with --json, and
 	flags.Var(&subregions, "subregions", "check only one run of subregions, such as 40-59 or a stretch")
 	local := flags.Bool("local", false, "the truth holds only the sensors whose home is in those subregions")
 	flags.DurationVar(&o.Skew, "skew", 0, "how far the machines' clocks may differ")
-	flags.DurationVar(&o.Warmup, "warmup", 0, "leave this much of the load's start out of guards and figures")
+	flags.DurationVar(&o.Warmup, "warmup", 0, "leave this much of the load's start out of guards and figures (default: none, or until a surge's height)")
 	merge := flags.Bool("merge", false, "the arguments are the --json results of separate subregions")
+	requireGuards := addGuardsFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("merge", "subregions")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -59,7 +76,7 @@ On many machines, check each zone where its truth is, with --json, and
 		if err != nil {
 			return err
 		}
-		return printVerdict(cmd, *asJSON, result, result)
+		return cmp.Or(printVerdict(cmd, *asJSON, result, result), requireGuards(result.MissedGuards()))
 	}
 	return cmd
 }
@@ -75,6 +92,9 @@ func checkDirs(cmd *cobra.Command, dirs []string, o check.Options, local bool) (
 	}
 	if plan != nil {
 		o.Network = check.NetworkOf(sc, plan)
+		if sc.Surge.Happens() && !cmd.Flags().Changed("warmup") {
+			o.Since = sc.Present(plan).Add(sc.Surge.HeightBegins())
+		}
 	}
 	if local {
 		if plan == nil {

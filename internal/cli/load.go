@@ -69,12 +69,18 @@ directory's load folder. Ctrl-C ends it early and keeps the recording.`,
 			return err
 		}
 		o.Mix = sc.Queries
+		if plan != nil {
+			o.Mix = sc.Mix(plan, time.Since(sc.Present(plan).UTC()))
+		}
+		if info, err := deploy.ReadInfo(o.Dir); err == nil { // without it, only a crowd of viewers is refused
+			o.ViewerToken = info.ViewerToken
+		}
 		if plan != nil && !cmd.Flag("server").Changed {
 			controls := plan.ActiveControls()
 			o.Owned = func(place int) roster.Span { return plan.Owned(controls[min(place, len(controls)-1)]) }
 		}
 		tally := newLoadTally(cmd.ErrOrStderr())
-		o.Each, o.EachStreamed = tally.add, tally.Streams.Add
+		o.Each, o.EachStreamed, o.EachCall = tally.add, tally.Streams.Add, tally.Askers.AddCall
 		if err := loadgen.Run(cmd.Context(), o); err != nil {
 			return err
 		}
@@ -102,7 +108,7 @@ func scenarioIn(dir string, set []string) (*scenario.Scenario, *roster.Plan, err
 	} else if missing {
 		return sc, nil, nil
 	}
-	if d, err := deploy.Open(dir); err == nil && (d.Plan.Edition() > 0 || sc.Past.For > 0) {
+	if d, err := deploy.Open(dir); err == nil {
 		return sc, d.Plan, nil
 	}
 	plan, err := sc.LastPlan(sim.Start.Add(-sc.Past.Length())) // only the simulator makes a scenario's changes
@@ -140,6 +146,7 @@ type loadTally struct {
 	Answers   int               `json:"answers"`
 	Rows      int               `json:"rows"`
 	Wait      check.Spread      `json:"query_wait"`
+	Askers    check.Askers      `json:"askers"`
 	Labels    map[api.Label]int `json:"labels"`
 	Streams   check.Streams     `json:"streams"`
 	LastError string            `json:"last_error,omitempty"`
@@ -157,14 +164,17 @@ func (t *loadTally) add(x *loadgen.Exchange) {
 	if x.Query.Class == loadgen.Odd { // many are rightly refused or unavailable
 		return
 	}
+	wait := x.Received.Sub(x.Due)
 	if x.Answer == nil {
-		t.Wait.Add(check.Infinite)
-		t.LastError = x.Error
+		wait, t.LastError = check.Infinite, x.Error
 	} else {
-		t.Wait.Add(x.Received.Sub(x.Due))
 		t.Answers++
 		t.Rows += len(x.Answer.Readings)
 		t.Labels[x.Answer.Label]++
+	}
+	t.Askers.AddQuery(&x.Query, wait)
+	if x.Query.Asker == loadgen.Staff {
+		t.Wait.Add(wait)
 	}
 	elapsed := x.Received.Sub(t.began)
 	t.PerSecond = float64(t.Answers) / max(elapsed.Seconds(), 0.001)
@@ -176,7 +186,7 @@ func (t *loadTally) add(x *loadgen.Exchange) {
 
 func (t *loadTally) String() string {
 	text := check.Line("answered", "%.0f a second, %d rows each", t.PerSecond, t.Rows/max(1, t.Answers)) +
-		check.Line("query wait", "%v", &t.Wait) + check.Line("answers", "%s", check.LabelShares(t.Labels)) + t.Streams.String()
+		check.Line("query wait", "%v", &t.Wait) + t.Askers.String() + check.Line("answers", "%s", check.LabelShares(t.Labels)) + t.Streams.String()
 	if t.LastError != "" {
 		text += check.Line("last error", "%s", t.LastError)
 	}

@@ -49,11 +49,12 @@ still prints what has run.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags, asJSON := addScenarioFlags(cmd).withPast(), addJSONFlag(cmd)
-	cmd.Flags().DurationVar(&options.For, "for", sim.DefaultFor, "how much virtual time to run; a story such as hurricane is stretched to it")
+	cmd.Flags().DurationVar(&options.For, "for", sim.DefaultFor, "how much virtual time to run; a story, or the height of a surge, is fitted to it")
 	cmd.Flags().BoolVar(&verbose, "verbose", false, "print the control processes' logs")
 	cmd.Flags().StringVar(&record, "record", "", "write the truth, answers and alarms into a new `DIR`, for levee check")
 	cmd.Flags().StringArrayVar(&compare, "compare", nil, "run each of a setting's values, as `KEY=A,B,C`, and print one table; repeatable")
 	cmd.MarkFlagsMutuallyExclusive("compare", "record")
+	requireGuards := addGuardsFlag(cmd)
 	addSeedsFlags(cmd, &seeds, 1, &workers)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		variants, err := combinations(compare)
@@ -79,6 +80,9 @@ still prints what has run.`,
 			scenarios, subregions, longest = append(scenarios, sc), subregions+sc.Layout.Subregions, max(longest, length)
 		}
 		options.For = longest
+		if surge := scenarios[0].Surge; surge.Happens() {
+			options.WarmUp = surge.HeightBegins()
+		}
 		if err := checkSeedsFlags(seeds, workers); err != nil {
 			return err
 		}
@@ -115,6 +119,12 @@ still prints what has run.`,
 		}
 		took := time.Since(began)
 		fmt.Fprintf(cmd.ErrOrStderr(), "took %v: %.1f times real time\n", took.Round(100*time.Millisecond), simulated/took.Seconds())
+		var missed []string
+		for _, r := range slices.Concat(results...) {
+			missed = append(missed, r.MissedGuards()...)
+		}
+		slices.Sort(missed)
+		err = cmp.Or(err, requireGuards(slices.Compact(missed)))
 		if compare != nil {
 			return cmp.Or(printComparison(cmd, variants, results, seeds, *asJSON), err)
 		}

@@ -10,8 +10,17 @@ import (
 	"example.com/levee/internal/world/scenario"
 )
 
-// fitStory stretches a scenario that has a length to --for, if that is given. It returns how long the run takes.
+// fitStory stretches a story, or a surge's height, to --for, if that is given. It returns how long the run takes.
 func (f *scenarioFlags) fitStory(sc *scenario.Scenario, length time.Duration) (time.Duration, error) {
+	if sc.Surge.Happens() {
+		if f.cmd.Flags().Changed("for") {
+			sc.Surge.Height = length
+		}
+		if err := sc.Check(); err != nil {
+			return 0, usagef("--for: %v", err)
+		}
+		return sc.Surge.Ends(), nil
+	}
 	if sc.Lasts == 0 {
 		return length, nil
 	}

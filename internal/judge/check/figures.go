@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/levee/api"
@@ -35,6 +36,8 @@ type figures struct {
 
 	// watched is when the watcher was asking, and streaming when it held its stream.
 	watched, streaming watchedTimes
+	// lastStream is the name of the watcher's stream that last had an event.
+	lastStream string
 	// windows holds the query waits of the recent windows, by number.
 	windows map[int64]*Spread
 	// answering holds when a repaired storage node was next seen to answer.
@@ -48,8 +51,9 @@ type figures struct {
 // watchedTimes are the times in which somebody was watching, oldest first.
 type watchedTimes []interval
 
-func (s *watchedTimes) note(t api.Time) {
-	if last := len(*s) - 1; last >= 0 && t <= (*s)[last].to+watchBreak {
+// note adds a moment. If the watching is known to have gone on since the last one, no pause ends the spell.
+func (s *watchedTimes) note(t api.Time, wentOn bool) {
+	if last := len(*s) - 1; last >= 0 && (wentOn || t <= (*s)[last].to+watchBreak) {
 		(*s)[last].to = max((*s)[last].to, t)
 	} else {
 		*s = append(*s, interval{t, t})
@@ -67,6 +71,7 @@ func newFigures(h *history) *figures {
 		windows: map[int64]*Spread{}, answering: map[*fault]api.Time{}, detection: newDetection(h), challenges: newChallenges(h.scope),
 		story: newChronicle(h),
 	}
+	m.result.Districts = newDistricts(h.options.Flooding)
 	if h.options.Warmup > 0 {
 		m.since = forever
 	}
@@ -93,7 +98,7 @@ func (m *figures) exchange(x *loadgen.Exchange) (measured bool) {
 	}
 	if x.Answer == nil {
 		if own {
-			note(m.result.Errors, x.Error)
+			note(m.result.Errors, strings.TrimPrefix(string(x.Query.Asker)+": "+x.Error, ": "))
 		}
 		return false
 	}
@@ -112,9 +117,23 @@ func (m *figures) watermark(x *loadgen.Exchange) {
 	lag := between(x.Answer.Watermark, x.Received.Stamp())
 	m.result.WatermarkLag.Add(lag)
 	window := interval{x.Answer.From, x.Received.Stamp()}
-	if x.Query.Class == loadgen.Example && !slices.ContainsFunc(x.Query.Subregions, func(s int) bool { return !m.history.healthy(s, window) }) {
+	if m.excused(x) || slices.ContainsFunc(x.Query.Subregions, func(s int) bool { return !m.history.healthy(s, window) }) {
+		return
+	}
+	if x.Query.Class == loadgen.Example {
 		m.result.HealthyWatermarkLag.Add(lag)
 	}
+	// With masking in every tenth subregion, no example query has only healthy parts.
+	if f, q := m.history.options.Flooding, &x.Query; f != nil && f.Surge && q.Asker == loadgen.Staff && q.Last > 0 && len(q.Subregions) > 0 {
+		m.result.WatermarkFresh.add(lag <= freshWatermark)
+		m.result.WatermarkRecent.add(lag <= recentWatermark)
+	}
+}
+
+// excused reports whether a district's query asked a lost shard before its takeover was due.
+func (m *figures) excused(x *loadgen.Exchange) bool {
+	flight := interval{x.Sent.Stamp(), x.Received.Stamp()}
+	return slices.ContainsFunc(x.Query.Subregions, func(s int) bool { return m.history.options.Flooding.excuses(s, flight) })
 }
 
 // part measures one that the judge has seen.
@@ -138,7 +157,7 @@ func (m *figures) part(p *part, measured bool) {
 	if c := m.story; c.holds(p.received) {
 		c.steps[c.stepAt(p.received)].Parts[p.Label]++
 	}
-	if !p.healthy {
+	if !p.healthy || m.history.options.Flooding.excuses(p.Subregion, p.flight) {
 		return
 	}
 	m.result.HealthyUnavailable.add(p.Label == api.Unavailable)
@@ -202,7 +221,7 @@ func (m *figures) sum() *Result {
 	}
 	m.detection.sum(&r)
 	r.Challenges = m.challenges.sum()
-	r.holdGuards()
+	r.conclude()
 	if m.story != nil {
 		r.Story = m.story.sum()
 	}
@@ -213,26 +232,42 @@ func (m *figures) sum() *Result {
 func (m *figures) time(x *loadgen.Exchange) {
 	due, wait := x.Due.Stamp(), x.Received.Sub(x.Due)
 	if x.Query.Class == loadgen.Watch {
-		m.watched.note(due)
+		m.watched.note(due, false)
 	}
 	r := &m.result
 	earliest(&r.From, due)
 	r.To = max(r.To, due)
-	if !m.history.owns(&x.Query) {
+	if !m.history.owns(&x.Query) || m.excused(x) {
 		return
 	}
 	if x.Answer == nil {
 		wait = Infinite
+	}
+	r.Askers.AddQuery(&x.Query, wait)
+	if x.Query.Asker != loadgen.Staff {
+		return
 	}
 	r.Waits.All.Add(wait)
 	if c := m.story; c.holds(due) {
 		c.steps[c.stepAt(due)].Wait.Add(wait)
 	}
 	r.Waits.Late.Add(x.Sent.Sub(x.Due))
-	if m.asksStarvedNode(x) {
+	starved := m.asksStarvedNode(x)
+	if starved {
 		r.Waits.Starved.Add(wait)
 	} else {
 		r.Waits.Elsewhere.Add(wait)
+	}
+	if f, asked := m.history.options.Flooding, x.Query.Subregions; f != nil && len(asked) > 0 {
+		waits := &r.Askers.Dry
+		if f.reaches(asked) {
+			waits = &r.Askers.Flooded
+		}
+		waits.All.Add(wait)
+		if !starved {
+			waits.NoSlowNode.Add(wait)
+		}
+		r.Districts.at(f, asked[len(asked)/2], due).Wait.Add(wait)
 	}
 
 	n := int64(x.Due) / int64(waitWindow)
@@ -264,20 +299,27 @@ func (m *figures) settle(result *Result, r *reading) {
 	if !r.produced || r.time < max(m.since, m.history.bygone.present) || !m.history.scope.Contains(s) || r.sensor.captured != 0 {
 		return
 	}
-	if due := r.time + millis(cmp.Or(m.history.options.Lag, usualLag)); due < m.history.latest-second && m.history.healthy(s, interval{r.time, due}) {
+	flooding, due := m.history.options.Flooding, r.time+millis(cmp.Or(m.history.options.Lag, usualLag))
+	if flooding.excuses(s, interval{r.time, r.time + surfaceTarget}) {
+		return
+	}
+	if due < m.history.latest-second && m.history.healthy(s, interval{r.time, due}) {
 		result.Delivered.add(before(r.acknowledged, due+1) || before(r.returned, due+1))
 	}
 	if r.returned != 0 && r.time+minute < m.history.latest-second && m.history.healthy(s, interval{r.time, r.time + minute}) {
 		result.TwoWitnesses.add(before(r.witnessed[1], r.time+minute+1))
 	}
-	if r.alarming() && m.watched.cover(r.time) {
+	streaming := r.alarming() && m.streaming.cover(r.time)
+	if streaming || r.alarming() && m.watched.cover(r.time) {
 		took, linked := m.surfaced(&result.Surface, r, r.shown)
 		if e := m.story.entry(r.sensor.id, r.time); e != nil {
 			e.timed, e.surfaced, e.linked = true, took, linked
 		}
 	}
-	if r.alarming() && m.streaming.cover(r.time) {
-		m.surfaced(&result.StreamSurface, r, r.streamed)
+	if streaming {
+		if took, linked := m.surfaced(&result.StreamSurface, r, r.streamed); linked && flooding != nil {
+			result.Districts.at(flooding, s, r.time).Surface.Add(took)
+		}
 	}
 }
 

@@ -47,6 +47,8 @@ type Network struct {
 	Past *Past
 	// Story is set if the scenario says how long it lasts.
 	Story *Told
+	// Flooding is set if it has a flood, and is no story.
+	Flooding *Flooding
 	// Added has the runs of subregions that were added while the network ran, in order.
 	Added []Addition
 	// Owes, if set, tells whether a sensor that was added is no spare.
@@ -89,7 +91,7 @@ func (h *history) addedWith(s int) roster.Span {
 // NetworkOf describes a scenario's network.
 func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 	n := Network{
-		Carries: carries(plan), plan: plan,
+		Carries: carries(plan), Flooding: floodingOf(sc, plan), plan: plan,
 		Calm: sc.Calm(), Crossing: plan.Crossing(), Length: plan.Length, Sensors: plan.Sensors, Lag: plan.Lag,
 		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1, Reach: plan.Reach,
 	}

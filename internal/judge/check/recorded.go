@@ -100,6 +100,8 @@ func Recorded(ctx context.Context, files Files, o Options) (*Result, error) {
 			c.Exchange(it.Exchange)
 		case it.Streamed != nil:
 			c.Streamed(it.Streamed)
+		case it.Call != nil:
+			c.Call(it.Call)
 		case it.Observation != nil:
 			c.Observe(*it.Observation)
 		default:

@@ -3,6 +3,7 @@ package check
 import (
 	"regexp"
 	"strings"
+	"time"
 
 	"example.com/levee/api"
 )
@@ -33,6 +34,11 @@ type Result struct {
 	HealthyWatermarkLag Spread `json:"watermark_lag_healthy"`
 	Waits               Waits  `json:"query_wait"`
 	Recovery            Spread `json:"recovery"`
+	Askers              Askers `json:"askers"`
+
+	// Districts is empty without a flood. WorstSurface is taken from it.
+	Districts    Districts    `json:"districts,omitempty"`
+	WorstSurface *WorstMinute `json:"worst_district_minute,omitempty"`
 
 	Calm bool `json:"calm"`
 	Shares
@@ -58,6 +64,9 @@ type Shares struct {
 	HealthySuspect     Ratio `json:"healthy_suspect"`
 	Undetermined       Ratio `json:"natural_loss_undetermined"`
 	NeedlessGaps       Ratio `json:"needless_gaps"`
+	// These are of the staff's queries in a surge whose parts are all healthy.
+	WatermarkFresh  Ratio `json:"watermark_within_5s"`
+	WatermarkRecent Ratio `json:"watermark_within_12s"`
 }
 
 // Guard is a bound that must hold for the figures to count.
@@ -80,7 +89,7 @@ type Surface struct {
 	Repaired Spread `json:"repaired"`
 }
 
-// Waits count from when each query was due. An error is Infinite.
+// Waits are the staff's, and count from when each query was due. An error is Infinite.
 type Waits struct {
 	All Spread `json:"all"`
 	// Starved is the queries that asked an overloaded node, Elsewhere the rest.
@@ -150,7 +159,7 @@ func Merged(results ...*Result) *Result {
 	for _, r := range results {
 		all.merge(r)
 	}
-	all.holdGuards()
+	all.conclude()
 	return &all
 }
 
@@ -180,6 +189,8 @@ func (r *Result) merge(o *Result) {
 	r.Liars = append(r.Liars, o.Liars...)
 	r.Masking = append(r.Masking, o.Masking...)
 	r.Streams.merge(&o.Streams)
+	r.Askers.merge(&o.Askers)
+	r.Districts.merge(o.Districts)
 	r.Challenges.merge(o.Challenges)
 }
 
@@ -204,6 +215,12 @@ type bound struct {
 	calm, storm float64
 }
 
+// The bounds of the watermark's lag in a surge: its median, and its p99.
+const (
+	freshWatermark  = 5 * time.Second
+	recentWatermark = 12 * time.Second
+)
+
 func (s *Shares) guards() []bound {
 	return []bound{
 		{"delivered by the watermark", &s.Delivered, true, 0.999, 0.995},
@@ -213,12 +230,29 @@ func (s *Shares) guards() []bound {
 		{"healthy parts suspect", &s.HealthySuspect, false, 0.0001, 0.0001},
 		{"natural loss undetermined", &s.Undetermined, false, 0.1, 0.1},
 		{"needless gaps", &s.NeedlessGaps, false, 0.01, 0.01},
+		{"watermark within 5 s", &s.WatermarkFresh, true, 0.5, 0.5},
+		{"watermark within 12 s", &s.WatermarkRecent, true, 0.99, 0.99},
 	}
 }
 
-func (r *Result) holdGuards() {
+// MissedGuards returns the names of those that did not hold.
+func (r *Result) MissedGuards() (names []string) {
+	for _, g := range r.Guards {
+		if !g.Held {
+			names = append(names, g.Name)
+		}
+	}
+	return names
+}
+
+// conclude works out what follows from the rest of the Result.
+func (r *Result) conclude() {
+	r.WorstSurface = r.Districts.worst(surfaceOf)
 	r.Guards = nil
 	for _, b := range r.guards() {
+		if r.WatermarkFresh.Of == 0 && (b.share == &r.WatermarkFresh || b.share == &r.WatermarkRecent) {
+			continue // only a surge has these
+		}
 		g := Guard{Name: b.name, Share: *b.share, Bound: b.storm, AtLeast: b.atLeast}
 		if r.Calm {
 			g.Bound = b.calm

@@ -31,10 +31,14 @@ func NewStreams() Streams {
 	return Streams{Errors: map[string]int{}, Labels: map[api.Label]int{}, labelled: map[string]roster.Time{}}
 }
 
-// Add measures one event.
+// Add measures one event, unless it is a viewer's: a crowd may rightly be turned away.
 func (s *Streams) Add(e *loadgen.Streamed) {
+	if e.Query.Asker == loadgen.Viewers {
+		return
+	}
 	last, held := s.labelled[e.Name]
 	switch event := e.Event; {
+	case e.Closed:
 	case e.Error != "":
 		note(s.Errors, e.Error)
 	case event.Answer != nil:
@@ -91,12 +95,13 @@ func (s *Streams) String() string {
 
 // streamed measures an event that the checker is given.
 func (m *figures) streamed(e *loadgen.Streamed) {
-	if at := e.Received.Stamp(); at >= m.since {
-		if e.Query.Class == loadgen.Watch {
-			m.streaming.note(at)
-		}
-		if m.history.owns(&e.Query) {
-			m.result.Streams.Add(e)
-		}
+	at := e.Received.Stamp()
+	if e.Query.Class == loadgen.Watch {
+		// A stream that says nothing for minutes is still being watched, and its readings are late.
+		m.streaming.note(at, e.Name == m.lastStream)
+		m.lastStream = e.Name
+	}
+	if at >= m.since && m.history.owns(&e.Query) {
+		m.result.Streams.Add(e)
 	}
 }

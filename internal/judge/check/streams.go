@@ -14,10 +14,13 @@ import (
 // `asked`. It keeps nothing of e.
 func (c *Checker) Streamed(e *loadgen.Streamed) {
 	c.figures.streamed(e)
-	if e.Error != "" {
+	j := c.judge
+	if e.Closed {
+		delete(j.sums, e.Name)
+	}
+	if e.Closed || e.Error != "" {
 		return
 	}
-	j := c.judge
 	sum := j.sums[e.Name]
 	if sum == nil {
 		sum = new(api.Answer)

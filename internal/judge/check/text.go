@@ -14,8 +14,8 @@ import (
 // String returns the details, the summary and any timeline.
 func (r *Result) String() string { return r.Details() + r.Summary() + r.Timeline() }
 
-// Details lists broken rules with examples, errors, and why healthy parts
-// were not complete.
+// Details lists broken rules with examples, errors, why healthy parts
+// were not complete, and a flood's figures by district and minute.
 func (r *Result) Details() string {
 	var b strings.Builder
 	for _, rule := range slices.Sorted(maps.Keys(r.Broken)) {
@@ -35,7 +35,7 @@ func (r *Result) Details() string {
 	for _, text := range commonest(r.Reasons) {
 		fmt.Fprintf(&b, "%d healthy parts were %s\n", r.Reasons[text], text)
 	}
-	return b.String()
+	return b.String() + r.Districts.table()
 }
 
 func commonest(counts map[string]int) []string {
@@ -64,6 +64,9 @@ func (r *Result) Summary() string {
 	spread("  attacked", &r.Surface.Attacked)
 	spread("  node down", &r.Surface.NodeDown)
 	spread("  by stream", &r.StreamSurface.All)
+	if w := r.WorstSurface; w != nil {
+		b.WriteString(Line("    worst p99", "%v, district %d, minute %d", w.P99, w.District, w.Minute))
+	}
 	spread("    attacked", &r.StreamSurface.Attacked)
 	spread("    node down", &r.StreamSurface.NodeDown)
 	spread("    repaired", &r.StreamSurface.Repaired)
@@ -78,6 +81,7 @@ func (r *Result) Summary() string {
 	if late := r.Waits.Late.Quantile(0.99); late > 0 {
 		b.WriteString(Line("  sent late", "p99 %v", Took(late)))
 	}
+	b.WriteString(r.Askers.String())
 	spread("recovery", &r.Recovery)
 	b.WriteString(Line("answers", "%s", LabelShares(r.Labels)))
 	b.WriteString(Line("parts", "%s", LabelShares(r.Parts)))

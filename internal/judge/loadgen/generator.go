@@ -39,6 +39,8 @@ type Generator struct {
 	// watched is the scope as a query spells it.
 	watched []int
 	sources []source
+	// dry and flooded divide the scope.
+	dry, flooded region
 
 	// began is when the load starts, if Dated has told, and now how long after
 	// that the query being made is due.
@@ -78,7 +80,8 @@ func NewScopedGenerator(mix scenario.Mix, scope roster.Span, seed uint64) *Gener
 	g.steady(mix.Watch, g.watch, func() float64 { return 1 })
 	g.steady(mix.Census, g.census, g.random.ExpFloat64)
 	g.steady(mix.Odd, g.odd, g.random.ExpFloat64)
-	g.steady(mix.Rate, func() Query { return g.engineer(g.place()) }, g.random.ExpFloat64)
+	g.dry, g.flooded = g.regions()
+	g.steady(g.staffRate(), g.staffQuery, g.random.ExpFloat64)
 	for _, b := range mix.Bursts {
 		if scope.Contains(b.Subregion) {
 			g.burst(b)
@@ -86,6 +89,9 @@ func NewScopedGenerator(mix scenario.Mix, scope roster.Span, seed uint64) *Gener
 	}
 	for _, c := range mix.Crowds {
 		g.crowd(c)
+	}
+	if every := mix.Center.WideAnswerEvery; every > 0 && g.hasCenter() {
+		g.steady(1/every.Seconds(), func() Query { return everythingAlarming(scenario.ExampleWindow) }, func() float64 { return 1 })
 	}
 	return g
 }
@@ -110,6 +116,7 @@ func (g *Generator) Next() Planned {
 	}
 	g.now = first.due
 	query, wait := first.draw()
+	query.Crowded = slices.ContainsFunc(g.mix.Crowds, func(c scenario.Crowd) bool { return c.At <= g.now && (c.For == 0 || g.now < c.At+c.For) })
 	planned := Planned{first.due, query}
 	first.due += min(wait, Never-first.due)
 	return planned
@@ -125,10 +132,17 @@ func (g *Generator) steady(rate float64, query func() Query, spacing func() floa
 }
 
 func (g *Generator) crowd(c scenario.Crowd) {
-	if g.mix.Rate == 0 {
+	if g.staffRate() == 0 {
 		return
 	}
-	g.steady(g.mix.Rate*(c.Times-1), func() Query { return g.engineer(g.place()) }, func() float64 {
+	query := func() Query {
+		q := g.staffQuery()
+		if c.Viewers {
+			q.Asker = Viewers
+		}
+		return q
+	}
+	g.steady(g.staffRate()*(c.Times-1), query, func() float64 {
 		if c.For > 0 && g.now >= c.At+c.For {
 			return math.Inf(1)
 		}
@@ -152,11 +166,11 @@ func (g *Generator) burst(b scenario.Burst) {
 }
 
 func (g *Generator) watch() Query {
-	return Query{Watch, api.Query{Kind: "pressure", Above: new(AlarmLimit), Subregions: g.watched, Last: watchWindow}}
+	return Query{Class: Watch, Query: api.Query{Kind: "pressure", Above: new(AlarmLimit), Subregions: g.watched, Last: watchWindow}}
 }
 
 func (g *Generator) census() Query {
-	q := Query{Census, api.Query{
+	q := Query{Class: Census, Query: api.Query{
 		Kind:       roster.Kind(g.random.IntN(roster.Kinds)).String(),
 		Subregions: []int{g.place()}, Last: g.window(), AllGaps: true,
 	}}
@@ -170,7 +184,7 @@ func (g *Generator) census() Query {
 
 // engineer makes a query that covers subregion s.
 func (g *Generator) engineer(s int) Query {
-	q := Query{Example, api.Query{Kind: "pressure", Above: new(AlarmLimit), Last: scenario.ExampleWindow}}
+	q := Query{Class: Example, Query: api.Query{Kind: "pressure", Above: new(AlarmLimit), Last: scenario.ExampleWindow}}
 	width := exampleWidth
 	switch {
 	case g.chance(g.mix.Everywhere):

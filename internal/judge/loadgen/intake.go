@@ -49,6 +49,11 @@ func (r *runner) take(a arrival, recorder *Recorder, room *api.Answer) error {
 		r.Each(a.Exchange)
 		r.each.Unlock()
 	}
+	if a.Call != nil && r.EachCall != nil {
+		r.each.Lock()
+		r.EachCall(a.Call)
+		r.each.Unlock()
+	}
 	if a.reply == nil {
 		return recorder.Write(a.Entry)
 	}

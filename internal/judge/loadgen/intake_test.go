@@ -32,14 +32,14 @@ func TestQueriesDoNotWaitForTheRecorders(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	c, err := client.New(client.Config{Servers: []string{server.URL}})
-	r := &runner{Options: Options{Dir: t.TempDir(), For: 100 * time.Millisecond}, header: Header{Subregions: 4, Period: time.Second}}
+	c, err := newClients(Options{Config: client.Config{Servers: []string{server.URL}}})
+	r := &runner{clients: c, Options: Options{Dir: t.TempDir(), For: 100 * time.Millisecond}, header: Header{Subregions: 4, Period: time.Second}}
 	if err != nil || os.Mkdir(filepath.Join(r.Dir, Folder), 0o700) != nil {
 		t.Fatal(err)
 	}
-	defer c.Close()
+	defer c.close()
 	arrivals := make(chan arrival, mostUnrecorded)
-	r.send(t.Context(), NewGenerator(scenario.DefaultMix(), 4, 1), []*client.Client{c}, arrivals)
+	r.send(t.Context(), NewGenerator(scenario.DefaultMix(), 4, 1), arrivals)
 	close(arrivals)
 	answered := now()
 	if err := r.record("all", arrivals); err != nil || r.unrecordedBytes.Load() != 0 {

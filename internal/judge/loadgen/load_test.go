@@ -101,7 +101,7 @@ func replay(data []byte) (entries []Entry, err error) {
 
 var sample = []Entry{
 	{Exchange: &Exchange{
-		Query: Query{Varied, api.Query{Kind: "pressure", Above: new(0.0), Subregions: api.Span(0, 1), Last: time.Minute}},
+		Query: Query{Class: Varied, Query: api.Query{Kind: "pressure", Above: new(0.0), Subregions: api.Span(0, 1), Last: time.Minute}},
 		Due:   1, Sent: 2, Received: 3, Headers: &Headers{"suspect", "then", 200},
 		Answer: &api.Answer{
 			Label: api.Suspect, Watermark: 9, Readings: []api.Reading{{Time: 5, Value: 83.4}, {Sensor: 3, Subregion: 1, Time: 4, Value: -0.25, KM: 0.512}},
@@ -194,7 +194,7 @@ func TestTheLoadIsOpenLoopAndRecordsEverything(t *testing.T) {
 		t.Fatal(err)
 	}
 	paths, _ := filepath.Glob(filepath.Join(dir, Folder, "*"))
-	var answers, failures, observations int
+	var answers, failures, observations, closed int
 	for _, path := range paths {
 		data, _ := os.ReadFile(path)
 		entries, err := replay(data)
@@ -205,6 +205,8 @@ func TestTheLoadIsOpenLoopAndRecordsEverything(t *testing.T) {
 			switch {
 			case e.Observation != nil:
 				observations++
+			case e.Streamed != nil && e.Streamed.Closed:
+				closed++
 			case e.Exchange.Answer != nil:
 				answers++
 			default:
@@ -212,7 +214,7 @@ func TestTheLoadIsOpenLoopAndRecordsEverything(t *testing.T) {
 			}
 		}
 	}
-	if answers != want-1 || failures != 1 || observations == 0 {
-		t.Errorf("%d answers, %d failures and %d observations of %d queries", answers, failures, observations, want)
+	if answers != want-1 || failures != 1 || observations == 0 || closed != 1 {
+		t.Errorf("%d answers, %d failures, %d observations and %d closed streams of %d queries", answers, failures, observations, closed, want)
 	}
 }

@@ -26,7 +26,7 @@ func (g *Generator) Narrowing(l Levee) *Generator {
 
 // narrow follows some sensors, or looks at a length of levee that may cross a border.
 func (g *Generator) narrow(l Levee) Query {
-	q := Query{Narrow, api.Query{Kind: roster.Kind(g.random.IntN(roster.Kinds)).String(), Last: g.window(), AllGaps: g.chance(0.5)}}
+	q := Query{Class: Narrow, Query: api.Query{Kind: roster.Kind(g.random.IntN(roster.Kinds)).String(), Last: g.window(), AllGaps: g.chance(0.5)}}
 	if g.chance(0.3) {
 		q.Kind, q.Above = roster.Pressure.String(), new(AlarmLimit)
 	}

@@ -13,7 +13,7 @@ const year = 365 * 24 * time.Hour
 // odd makes a query that an engineer would send only by a slip, or that sits on
 // an edge: of the network's life, of the watermark, of the values that can be.
 func (g *Generator) odd() Query {
-	q := Query{Odd, api.Query{Kind: roster.Kind(g.random.IntN(roster.Kinds)).String(), Subregions: []int{g.place()}, AllGaps: g.chance(0.5)}}
+	q := Query{Class: Odd, Query: api.Query{Kind: roster.Kind(g.random.IntN(roster.Kinds)).String(), Subregions: []int{g.place()}, AllGaps: g.chance(0.5)}}
 	// span draws a length of time evenly over orders of magnitude.
 	span := func(longest time.Duration) api.Time {
 		return api.Time(g.logUniform(1, float64(longest.Milliseconds())))

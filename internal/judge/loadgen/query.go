@@ -21,9 +21,22 @@ const (
 	RollCall   Class = "roll-call"
 )
 
+// Asker says whose clients send a request. Each has clients of its own.
+type Asker string
+
+// The askers. Viewers have the viewers' token, and the others the operator's.
+const (
+	Staff   Asker = ""
+	Viewers Asker = "viewers"
+	Center  Asker = "center"
+)
+
 // Query is a range query and its Class. Its Subregions are ascending.
 type Query struct {
 	Class Class
+	Asker Asker `json:",omitempty"`
+	// Crowded says that it was due while a crowd was asking.
+	Crowded bool `json:",omitempty"`
 	api.Query
 }
 

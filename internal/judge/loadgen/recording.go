@@ -20,7 +20,7 @@ import (
 
 // A recording is a zstd stream of gobs: a Header, then entries.
 const (
-	recordingVersion = 3
+	recordingVersion = 4
 	compressWindow   = 8 << 20
 )
 
@@ -42,11 +42,12 @@ type Header struct {
 	Stretch bool
 }
 
-// Entry is an Exchange, a stream's event or an Observation.
+// Entry is an Exchange, a stream's event, an Observation or a Call.
 type Entry struct {
 	Exchange    *Exchange
 	Streamed    *Streamed
 	Observation *Observation
+	Call        *Call
 }
 
 // When returns the moment at which the client had it.
@@ -56,6 +57,8 @@ func (e *Entry) When() roster.Time {
 		return e.Exchange.Received
 	case e.Streamed != nil:
 		return e.Streamed.Received
+	case e.Call != nil:
+		return e.Call.Received
 	}
 	return e.Observation.At
 }
@@ -64,6 +67,8 @@ func (e *Entry) When() roster.Time {
 // to zero into nil, so bounds travel as text.
 type stored struct {
 	Class               Class
+	Asker               Asker
+	Crowded             bool
 	Query               string
 	Due, Sent, Received roster.Time
 	Error               string
@@ -79,6 +84,7 @@ type stored struct {
 	Streamed []byte
 
 	Observation *Observation
+	Call        *Call
 }
 
 type banded struct {
@@ -89,7 +95,7 @@ type banded struct {
 func (e *Entry) store() (s *stored, err error) {
 	x := e.Exchange
 	if x == nil {
-		s = &stored{Observation: e.Observation}
+		s = &stored{Observation: e.Observation, Call: e.Call}
 		if e.Streamed != nil {
 			s.Streamed, err = json.Marshal(e.Streamed)
 		}
@@ -106,21 +112,21 @@ func (e *Entry) store() (s *stored, err error) {
 // storeBare leaves out the answer.
 func (x *Exchange) storeBare() *stored {
 	return &stored{
-		Class: x.Query.Class, Query: x.Query.Values().Encode(),
+		Class: x.Query.Class, Asker: x.Query.Asker, Crowded: x.Query.Crowded, Query: x.Query.Values().Encode(),
 		Due: x.Due, Sent: x.Sent, Received: x.Received, Error: x.Error, Headers: x.Headers,
 	}
 }
 
 func (s *stored) entry(phrases *phraseReader) (Entry, error) {
-	if s.Observation != nil {
-		return Entry{Observation: s.Observation}, nil
+	if s.Observation != nil || s.Call != nil {
+		return Entry{Observation: s.Observation, Call: s.Call}, nil
 	}
 	if s.Streamed != nil {
 		e := Entry{Streamed: new(Streamed)}
 		return e, json.Unmarshal(s.Streamed, e.Streamed)
 	}
 	x := &Exchange{
-		Query: Query{Class: s.Class}, Due: s.Due, Sent: s.Sent, Received: s.Received,
+		Query: Query{Class: s.Class, Asker: s.Asker, Crowded: s.Crowded}, Due: s.Due, Sent: s.Sent, Received: s.Received,
 		Answer: s.Answer, Error: s.Error, Headers: s.Headers,
 	}
 	values, err := url.ParseQuery(s.Query)

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/levee/api"
-	"example.com/levee/client"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -35,7 +34,7 @@ func NewRoll(subregions int, began roster.Time, length time.Duration) *Roll {
 	for from := time.Duration(0); from < length; from += time.Hour {
 		for s := range subregions {
 			for kind := range roster.Kind(roster.Kinds) {
-				r.left = append(r.left, Query{RollCall, api.Query{
+				r.left = append(r.left, Query{Class: RollCall, Query: api.Query{
 					Kind: kind.String(), Subregions: []int{s}, From: began.Add(from).Stamp(), To: began.Add(min(length, from+time.Hour)).Stamp(),
 				}})
 			}
@@ -65,16 +64,16 @@ func (r *Roll) Answered(x *Exchange) {
 }
 
 // callRoll sends the Roll's queries, one from each client at a time.
-func (r *runner) callRoll(ctx context.Context, pool []*client.Client, out chan<- arrival) {
+func (r *runner) callRoll(ctx context.Context, out chan<- arrival) {
 	for round, due := r.Roll.Round(), time.Now(); round != nil && sleepUntil(ctx, due); round, due = r.Roll.Round(), time.Now().Add(CallAgainAfter) {
 		var flying errgroup.Group
-		flying.SetLimit(len(pool))
+		flying.SetLimit(clientsEach)
 		for n := 0; n < len(round) && ctx.Err() == nil; n++ {
 			flying.Go(func() error {
 				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 				defer cancel()
 				x := &Exchange{Query: round[n], Due: now()}
-				reply := ask(ctx, pool[n%len(pool)], x)
+				reply := ask(ctx, r.clients.of(Staff, n), x)
 				if reply != nil {
 					x.decode(reply.Body, new(api.Answer))
 				}

@@ -23,16 +23,16 @@ const (
 	timeout = 10 * time.Second
 	// mostInFlight bounds sockets and memory. A query past it fails unsent.
 	mostInFlight = 8192
-	// clients is how many engineers the server sees.
-	clients = 16
 )
 
 // Options describe one run of the load.
 type Options struct {
 	Config client.Config
-	Mix    scenario.Mix
-	Seed   uint64
-	For    time.Duration
+	// ViewerToken is for a crowd of viewers.
+	ViewerToken string
+	Mix         scenario.Mix
+	Seed        uint64
+	For         time.Duration
 	// Roll, if set, is called once the time is up.
 	Roll *Roll
 	// Scope, if set, keeps the queries to these subregions.
@@ -45,11 +45,14 @@ type Options struct {
 	Each func(*Exchange)
 	// EachStreamed is the same for the events of every stream.
 	EachStreamed func(*Streamed)
+	// EachCall is the same for the national center's calls.
+	EachCall func(*Call)
 }
 
 type runner struct {
 	Options
 	header             Header
+	clients            clients
 	name               string
 	each, eachStreamed sync.Mutex
 	unrecordedBytes    atomic.Int64
@@ -58,21 +61,16 @@ type runner struct {
 // Run sends and records the queries, until the time is up or ctx ends. Either
 // way it waits for those in flight.
 func Run(ctx context.Context, o Options) error {
-	o.Config.Spread = true
-	pool := make([]*client.Client, clients)
-	for i := range pool {
-		c, err := client.New(o.Config)
-		if err != nil {
-			return err
-		}
-		defer c.Close()
-		pool[i] = c
+	clients, err := newClients(o)
+	if err != nil {
+		return err
 	}
+	defer clients.close()
 	var own []int // a load on one stretch needs no other shard to start
 	if o.Scope != nil {
 		own = []int{o.Scope.First}
 	}
-	status, err := pool[0].Status(ctx, own...)
+	status, err := clients.of(Staff, 0).Status(ctx, own...)
 	if err != nil {
 		return err
 	}
@@ -93,7 +91,7 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	r := &runner{
-		Options: o, name: fmt.Sprintf("%s-%d", time.Now().UTC().Format("20060102T150405.000"), os.Getpid()),
+		Options: o, clients: clients, name: fmt.Sprintf("%s-%d", time.Now().UTC().Format("20060102T150405.000"), os.Getpid()),
 		header: Header{
 			Subregions: status.Subregions, LongestWindow: o.Mix.LongestWindow(), Stretch: o.Scope.Len() < status.Subregions,
 			Period: time.Duration(status.PeriodSeconds * float64(time.Second)).Round(time.Millisecond),
@@ -102,7 +100,7 @@ func Run(ctx context.Context, o Options) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	exchanges, observations := make(chan arrival, 2*mostUnrecorded), make(chan arrival, 16)
-	for i := range recordersFor(o.Mix.HighestRate()) {
+	for i := range recordersFor(o.Mix.HighestRate(status.Subregions)) {
 		group.Go(func() error { return r.record(fmt.Sprint("-", i, ExchangesSuffix), exchanges) })
 	}
 	group.Go(func() error { return r.record(ObservationsSuffix, observations) })
@@ -118,13 +116,16 @@ func Run(ctx context.Context, o Options) error {
 	streams := generator.Streams()
 	group.Go(func() error {
 		defer close(events)
-		r.hold(streaming, streams, pool, events)
+		r.hold(streaming, streams, events)
 		return nil
 	})
-	r.send(ctx, generator, pool, exchanges)
+	var calling sync.WaitGroup
+	calling.Go(func() { r.call(ctx, generator.Calls(), exchanges) })
+	r.send(ctx, generator, exchanges)
+	calling.Wait()
 	endStreams()
 	if o.Roll != nil {
-		r.callRoll(ctx, pool, exchanges)
+		r.callRoll(ctx, exchanges)
 	}
 	close(sent)
 	close(exchanges)
@@ -133,10 +134,11 @@ func Run(ctx context.Context, o Options) error {
 
 func now() roster.Time { return roster.TimeOf(time.Now()) }
 
-func (r *runner) send(ctx context.Context, generator *Generator, pool []*client.Client, out chan<- arrival) {
+func (r *runner) send(ctx context.Context, generator *Generator, out chan<- arrival) {
 	var flying sync.WaitGroup
 	defer flying.Wait()
-	var inFlight atomic.Int64
+	// A crowd that is kept waiting must not make the staff's queries fail unsent.
+	waiting := map[Asker]*atomic.Int64{Staff: {}, Viewers: {}, Center: {}}
 	start := time.Now()
 	generator.Dated(roster.TimeOf(start))
 	for n := 0; ; n++ {
@@ -147,6 +149,7 @@ func (r *runner) send(ctx context.Context, generator *Generator, pool []*client.
 		}
 		// Due is by the wall clock as it is now, or a step of it would be added to every later wait.
 		x := &Exchange{Query: planned.Query, Due: now().Add(-time.Since(due))}
+		inFlight := waiting[x.Query.Asker]
 		if inFlight.Load() >= mostInFlight {
 			x.Error = "not sent: too many queries are waiting"
 		} else if len(out) >= mostUnrecorded || r.unrecordedBytes.Load() >= mostUnrecordedBytes {
@@ -162,7 +165,7 @@ func (r *runner) send(ctx context.Context, generator *Generator, pool []*client.
 			defer inFlight.Add(-1)
 			ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), due.Add(timeout))
 			defer cancel()
-			r.hand(x, ask(ctx, pool[n%len(pool)], x), out)
+			r.hand(x, ask(ctx, r.clients.of(x.Query.Asker, n), x), out)
 		})
 	}
 }

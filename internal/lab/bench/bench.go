@@ -26,6 +26,7 @@ type Options struct {
 	Dir string
 	// The load runs for Warmup and then For. Promises are checked throughout,
 	// and all else is measured during For. In a story, For counts from the story's start.
+	// A surge has its own times, and these are not used.
 	Warmup, For time.Duration
 	// Acknowledge has an operator acknowledge every alarm, so that a drill has acknowledgements to lose.
 	// That has no gain to measure. It is off because it changes how alarms close and ask again. Turn it
@@ -47,12 +48,23 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	awaitPast(ctx, c)
 	r := &Report{
 		Scenario: o.Scenario.Name, Subregions: c.Plan().Subregions(), Seed: o.Scenario.Seed,
-		Rate: o.Scenario.Queries.Rate, Cores: runtime.NumCPU(), Ready: check.Took(time.Since(launched)),
+		Cores: runtime.NumCPU(), Ready: check.Took(time.Since(launched)),
+	}
+	flooded := len(c.Scenario().Flooded(c.Plan()))
+	r.Rate = o.Scenario.Queries.StaffRate(r.Subregions-flooded, flooded)
+	if surge := o.Scenario.Surge; surge.Happens() {
+		o.Warmup = max(0, time.Until(c.Present().Add(surge.HeightBegins()).UTC()))
+		o.For = time.Until(c.Present().Add(surge.Ends()).UTC()) - o.Warmup
+		if o.For <= 0 {
+			return nil, errors.Join(fmt.Errorf("the surge was over when the cluster was ready, after %v: set a later surge.onset", r.Ready), c.Stop())
+		}
+		r.Surge = describeSurge(c.Scenario(), c.Plan())
+		o.Notify(r.Surge)
 	}
 	if o.Scenario.Lasts > 0 {
 		o.Acknowledge, o.For = true, (time.Until(c.Present().Add(o.For).UTC()) - o.Warmup).Round(time.Second)
 	}
-	o.Notify(fmt.Sprintf("ready after %v; sending queries for %v", r.Ready, o.Warmup+o.For))
+	o.Notify(fmt.Sprintf("ready after %v; sending queries for %v", r.Ready, (o.Warmup + o.For).Round(time.Second)))
 	since := time.Now().Add(o.Warmup)
 	streams := check.NewStreams()
 	if err := errors.Join(r.load(ctx, c, o, since, &streams), c.Stop()); err != nil {
@@ -60,6 +72,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	}
 
 	o.Notify("checking every answer")
+	checking := time.Now()
 	files, err := check.Find(o.Dir)
 	if err != nil {
 		return nil, err
@@ -68,6 +81,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	o.Notify(fmt.Sprintf("checked in %v", time.Since(checking).Round(time.Second)))
 	r.Streams = streams // the checker has seen only those that were recorded
 	if r.Story != nil {
 		r.Story.Memory = r.memory
@@ -100,6 +114,7 @@ func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since 
 	if err != nil {
 		return err
 	}
+	info := c.Info()
 	during, stop := context.WithCancel(ctx)
 	var beside sync.WaitGroup
 	beside.Go(func() { r.Usage = measure(during, o.Dir, since) })
@@ -108,7 +123,8 @@ func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since 
 		beside.Go(func() { operatorErr = acknowledge(during, config) })
 	}
 	load := loadgen.Options{
-		Config: config, Mix: o.Scenario.Queries, Seed: o.Scenario.Seed, For: o.Warmup + o.For, Owned: c.Plan().Owned, Dir: o.Dir,
+		Config: config, ViewerToken: info.ViewerToken, Mix: c.Scenario().Mix(c.Plan(), time.Since(c.Present().UTC())),
+		Seed: o.Scenario.Seed, For: o.Warmup + o.For, Owned: c.Plan().Owned, Dir: o.Dir,
 		EachStreamed: func(e *loadgen.Streamed) {
 			if e.Received >= roster.TimeOf(since) {
 				streams.Add(e)
@@ -116,7 +132,7 @@ func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since 
 		},
 	}
 	if o.Scenario.Lasts > 0 {
-		followStory(&load, c)
+		load.Roll = loadgen.NewRoll(c.Plan().Subregions(), c.Present(), o.Scenario.Lasts)
 		beside.Go(func() { r.memory = weigh(during, c, o.Dir) })
 	}
 	err = loadgen.Run(ctx, load)
@@ -130,6 +146,7 @@ func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since 
 	if radioErr != nil {
 		o.Notify(fmt.Sprint("no radio figures: ", radioErr))
 	}
+	r.Void = r.Radio != nil && (r.Radio.LagP99Ms > radiohost.MostLag.Milliseconds() || r.Radio.OverloadedSeconds > 0)
 	return errors.Join(err, operatorErr)
 }
 

@@ -6,8 +6,12 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/radiohost"
+	"example.com/levee/internal/world/scenario"
 )
 
 // Report is the checker's Result, and what only a real cluster can show.
@@ -19,6 +23,10 @@ type Report struct {
 	// Seconds is how long the load ran after the warm-up.
 	Seconds float64 `json:"seconds"`
 	Cores   int     `json:"machine_cores"`
+	// Surge says where and when the seed put a surge's events.
+	Surge string `json:"surge,omitempty"`
+	// Void says that the simulator fell behind real time, so the figures do not count. The promises still do.
+	Void bool `json:"void"`
 
 	// Ready and UntilComplete count from the cluster's launch.
 	Ready         check.Took `json:"ready_ms"`
@@ -35,11 +43,11 @@ type Report struct {
 
 // String ends with a summary of under 2,000 characters, or with a story's timeline.
 func (r *Report) String() string {
-	text := r.Details() + fmt.Sprintf("%s, %d subregions, seed %d, %g queries/s for %.0f s, %d cores\n",
+	text := r.Details() + fmt.Sprintf("%s, %d subregions, seed %d, %.6g queries/s for %.0f s, %d cores\n",
 		r.Scenario, r.Subregions, r.Seed, r.Rate, r.Seconds, r.Cores) + r.Summary()
 	if radio := r.Radio; radio != nil {
 		verdict := "guard held"
-		if radio.LagP99Ms > radiohost.MostLag.Milliseconds() || radio.OverloadedSeconds > 0 {
+		if r.Void {
 			verdict = "guard MISSED"
 		}
 		text += check.Line(verdict, "simulator lag p99: %d ms%s", radio.LagP99Ms, radio.Overload())
@@ -47,8 +55,55 @@ func (r *Report) String() string {
 			100*radio.RadioOn.Mean, 100*radio.RadioOn.Busiest, radio.FirstDeathDays, 100*radio.Busiest.TransmitShare, float64(radio.SentBytes)/1e6, radio.Seconds)
 	}
 	text += r.usageLine("CPU cores", "%.2f", func(u Usage) float64 { return u.Cores })
-	text += r.usageLine("memory MB", "%.0f", func(u Usage) float64 { return u.Megabytes })
-	return text + check.Line("first complete", "%v after launch", r.UntilComplete) + r.Timeline()
+	text += r.busiestLine() + r.usageLine("memory MB", "%.0f", func(u Usage) float64 { return u.Megabytes })
+	text += check.Line("first complete", "%v after launch", r.UntilComplete)
+	if r.Void {
+		text += check.Line("VOID", "the simulator fell behind, so these figures do not count")
+	}
+	return text + r.Timeline()
+}
+
+// MissedGuards returns the names of those that did not hold, or could not be shown to.
+func (r *Report) MissedGuards() []string {
+	if r.Void || r.Radio == nil {
+		return append(r.Result.MissedGuards(), "simulator lag")
+	}
+	return r.Result.MissedGuards()
+}
+
+func (r *Report) busiestLine() string {
+	control, measured := r.Usage[string(message.Control)]
+	if !measured {
+		return ""
+	}
+	return check.Line("busiest control", "%.2f cores", control.Busiest)
+}
+
+// describeSurge says in one line where the water is, and what fails when.
+func describeSurge(sc *scenario.Scenario, plan *roster.Plan) string {
+	events := sc.SurgeEvents(plan)
+	var slow, cut []string
+	var lastCut scenario.Fault
+	for _, f := range events.Faults {
+		switch {
+		case f.What == scenario.Slow && !slices.Contains(slow, f.Who.String()):
+			slow = append(slow, f.Who.String())
+		case f.What == scenario.Cut:
+			cut, lastCut = append(cut, api.Span(f.Who.Index, f.Who.Last()).String()), f
+		}
+	}
+	text := fmt.Sprintf("subregions %v flood at %v, and are measured from %v to %v",
+		api.Span(events.Water.First, events.Water.Last), sc.Surge.Onset, sc.Surge.HeightBegins(), sc.Surge.Ends())
+	if len(slow) > 0 {
+		text += "; slow: " + strings.Join(slow, ", ")
+	}
+	if len(cut) > 0 {
+		text += fmt.Sprintf("; links %s are lost from %v to %v", strings.Join(cut, ","), lastCut.At, lastCut.At+lastCut.For)
+	}
+	if lost := events.LostShard; lost != nil {
+		text += fmt.Sprintf("; the shard of %v is lost at %v", api.Span(lost.First, lost.Last), lost.At)
+	}
+	return text
 }
 
 func (r *Report) usageLine(name, format string, of func(Usage) float64) string {

@@ -24,6 +24,8 @@ type Usage struct {
 	Processes int `json:"processes"`
 	// Cores is CPU time over wall time.
 	Cores float64 `json:"cores"`
+	// Busiest is the cores of the one process that took most.
+	Busiest float64 `json:"busiest_cores"`
 	// Megabytes is the highest proportional set size (PSS) that was sampled.
 	Megabytes float64 `json:"pss_mb"`
 }
@@ -33,14 +35,15 @@ type Usage struct {
 type meter struct {
 	dir   string
 	began time.Time
-	cpu   map[int]float64
-	usage map[string]Usage
+	// cpu is each process's CPU time at the last sample, and used how much of that fell in the measured time.
+	cpu, used map[int]float64
+	usage     map[string]Usage
 }
 
 // measure returns the usage of the cluster in dir, and of this process as its
 // load, from a time until ctx ends.
 func measure(ctx context.Context, dir string, from time.Time) map[string]Usage {
-	m := &meter{dir: dir, cpu: map[int]float64{}, usage: map[string]Usage{}}
+	m := &meter{dir: dir, cpu: map[int]float64{}, used: map[int]float64{}, usage: map[string]Usage{}}
 	select {
 	case <-ctx.Done():
 		return m.usage
@@ -57,7 +60,7 @@ func measure(ctx context.Context, dir string, from time.Time) map[string]Usage {
 	}
 	elapsed := time.Since(m.began).Seconds()
 	for role, u := range maps.Clone(m.usage) {
-		u.Cores /= elapsed
+		u.Cores, u.Busiest = u.Cores/elapsed, u.Busiest/elapsed
 		m.usage[role] = u
 	}
 	return m.usage
@@ -91,7 +94,8 @@ func (m *meter) sample(memory bool) {
 			}
 			if stat, err := process.Stat(); err == nil {
 				if !m.began.IsZero() {
-					u.Cores += stat.CPUTime() - m.cpu[pid]
+					m.used[pid] += stat.CPUTime() - m.cpu[pid]
+					u.Cores, u.Busiest = u.Cores+stat.CPUTime()-m.cpu[pid], max(u.Busiest, m.used[pid])
 				}
 				m.cpu[pid] = stat.CPUTime()
 			}

@@ -20,7 +20,7 @@ func (s *Simulation) startLoad() {
 		s.after(100*time.Millisecond, s.startLoad)
 		return
 	}
-	queries, began := loadgen.NewGenerator(s.scenario.Queries, s.Plan.Subregions(), s.scenario.Seed).Dated(s.now), s.now
+	queries, began := loadgen.NewGenerator(s.scenario.Mix(s.Plan, s.Elapsed()), s.Plan.Subregions(), s.scenario.Seed).Dated(s.now), s.now
 	queries.Narrowing(loadgen.Levee{Subregions: s.Plan.Subregions(), Sensors: s.Plan.Enrolled(), Length: s.Plan.Length})
 	var schedule func()
 	schedule = func() {
@@ -35,7 +35,9 @@ func (s *Simulation) startLoad() {
 	}
 	schedule()
 	for _, wanted := range queries.Streams() {
-		s.openStream(wanted)
+		if wanted.Query.Asker != loadgen.Viewers { // a crowd's streams cost only CPU and sockets
+			s.openStream(wanted)
+		}
 	}
 }
 

@@ -4,5 +4,5 @@ package scenario
 // that the guards' tighter bounds apply.
 func (s *Scenario) Calm() bool {
 	r := &s.Radio
-	return r.Loss+r.FloodLoss <= 0.05 && r.ReportLoss+r.FloodReportLoss == 0 && len(r.Squalls) == 0 && r.Trace == ""
+	return !s.Surge.Happens() && r.Loss+r.FloodLoss <= 0.05 && r.ReportLoss+r.FloodReportLoss == 0 && len(r.Squalls) == 0 && r.Trace == ""
 }

@@ -21,6 +21,9 @@ func (s *Scenario) Check() error {
 	if err := cmp.Or(s.Layout.check(), s.Mobility.Check(), s.Radio.Check(), s.Protocol.check(), s.Deployment.check()); err != nil {
 		return err
 	}
+	if s.Surge.Happens() && s.Lasts > 0 {
+		return errors.New("a surge cannot be a story: set surge.height in place of lasts")
+	}
 	if s.Mobility.Roam > maxReach*s.Layout.Length {
 		return fmt.Errorf("roam %v m is more than %d subregions of %v m", s.Mobility.Roam, maxReach, s.Layout.Length)
 	}
@@ -30,7 +33,7 @@ func (s *Scenario) Check() error {
 	}
 	n := plan.Subregions()
 	err = cmp.Or(s.Values.Check(n), s.Queries.Validate(n), s.Deployment.Backhaul.check(n), s.Deployment.Sites.Between.Check("the sites'"),
-		s.Values.CheckLocal(plan), s.checkRulePlaces())
+		s.Values.CheckLocal(plan), s.checkRulePlaces(), s.Surge.check())
 	if err == nil {
 		_, err = danger.NewBook(plan, plan.Danger)
 	}

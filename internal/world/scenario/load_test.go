@@ -33,7 +33,7 @@ func mustYAML(t *testing.T, s *Scenario) string {
 }
 
 func TestBuiltinsLoadAtEverySizeAndReadBack(t *testing.T) {
-	want := []string{"calm", "captured-storage", "demo", "hurricane", "masking", "outage", "peak", "quiet-night", "storm", "tower-down"}
+	want := []string{"calm", "captured-storage", "demo", "flood", "hurricane", "masking", "outage", "peak", "quiet-night", "storm", "surge", "tower-down"}
 	if !slices.Equal(Builtins(), want) {
 		t.Fatalf("built-ins are %v", Builtins())
 	}

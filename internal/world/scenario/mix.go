@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,8 @@ const (
 	maxRate = 1_000_000
 	// maxStreams is the most streams that a Mix may hold.
 	maxStreams = 100_000
+	// maxOpen is the most consoles, and the most streams of each sort, of the Staff and the Center.
+	maxOpen = 10_000
 
 	// ExampleWindow is how far back the example query reaches.
 	ExampleWindow = 10 * time.Minute
@@ -59,24 +62,57 @@ type Mix struct {
 	// little sense, on top of Rate. Some of these are rightly refused.
 	Odd float64 `yaml:"odd,omitempty" json:"odd,omitempty"`
 
+	Staff  Staff  `yaml:"staff,omitempty" json:"staff,omitzero"`
+	Center Center `yaml:"center,omitempty" json:"center,omitzero"`
+	// Flooded is the subregions in which the Staff ask as in a flood, ascending. Scenario.Mix sets it.
+	Flooded []int `yaml:"-" json:"-"`
+
 	Bursts []Burst `yaml:"bursts" json:"bursts"`
 	Crowds []Crowd `yaml:"crowds,omitempty" json:"crowds,omitempty"`
 }
 
-// Crowd makes the Rate so many Times as high for a while. A For of 0 lasts to the end.
+// Staff is what the districts ask, for every StandardShard subregions that are dry or flooded.
+// The two rates count only if the Mix's Rate is 0.
+type Staff struct {
+	DryRate     float64 `yaml:"dry_rate" json:"dry_rate"`
+	FloodedRate float64 `yaml:"flooded_rate" json:"flooded_rate"`
+	// FloodedStreams are of the same mix as the queries.
+	FloodedStreams int `yaml:"flooded_streams" json:"flooded_streams"`
+}
+
+// Center is what a national center asks about the whole levee, whatever its size.
+type Center struct {
+	// Lists is how many times a second it asks for an overview, the latest values or the alarms.
+	Lists float64 `yaml:"lists" json:"lists"`
+	// Consoles each ask what an open console does.
+	Consoles int `yaml:"consoles" json:"consoles"`
+	// WideStreams follow everything that is alarming, each with another window. The first measures time to surface.
+	WideStreams int `yaml:"wide_streams" json:"wide_streams"`
+	// WideAnswerEvery is the time between its queries for ten minutes of everything alarming, or 0 for none.
+	WideAnswerEvery time.Duration `yaml:"wide_answer_every" json:"wide_answer_every"`
+}
+
+// Crowd makes the staff's rate so many Times as high for a while. A For of 0 lasts to the end.
 type Crowd struct {
 	At    time.Duration `yaml:"at" json:"at"`
 	For   time.Duration `yaml:"for" json:"for"`
 	Times float64       `yaml:"times" json:"times"`
+	// Viewers has the crowd use the viewers' token and clients of its own, and multiply the Staff's streams too.
+	Viewers bool `yaml:"viewers,omitempty" json:"viewers,omitempty"`
 }
 
-// HighestRate returns the Rate with all the crowds at once.
-func (m *Mix) HighestRate() float64 {
-	rate := m.Rate
+// StaffRate returns the queries a second about so many dry and flooded subregions, without a crowd.
+func (m *Mix) StaffRate(dry, flooded int) float64 {
+	return cmp.Or(m.Rate, (m.Staff.DryRate*float64(dry)+m.Staff.FloodedRate*float64(flooded))/StandardShard)
+}
+
+// HighestRate returns the queries a second about a levee of so many subregions, with all the crowds at once.
+func (m *Mix) HighestRate(subregions int) float64 {
+	times := 1.0
 	for _, c := range m.Crowds {
-		rate += m.Rate * (c.Times - 1)
+		times += c.Times - 1
 	}
-	return rate
+	return times * m.StaffRate(subregions-len(m.Flooded), len(m.Flooded))
 }
 
 // Burst is so many queries at one instant, all covering one subregion.
@@ -97,6 +133,13 @@ func DefaultMix() Mix {
 	}
 }
 
+// lightMix is little more than it takes to measure time to surface.
+func lightMix() Mix {
+	m := DefaultMix()
+	m.Rate, m.Everywhere, m.Watch, m.Census, m.Center.WideStreams = 5, 0, 0, 0.5, 1
+	return m
+}
+
 // Validate checks the Mix for a network of a given number of subregions.
 func (m *Mix) Validate(subregions int) error {
 	within := func(most float64, xs ...float64) bool {
@@ -105,8 +148,14 @@ func (m *Mix) Validate(subregions int) error {
 	switch {
 	case !within(maxRate, m.Rate, m.Watch, m.Census, m.Odd):
 		return fmt.Errorf("rate, watch, census and odd must be 0 to %d a second", maxRate)
+	case !within(maxRate, m.Staff.DryRate, m.Staff.FloodedRate, m.Center.Lists):
+		return fmt.Errorf("dry_rate, flooded_rate and lists must be 0 to %d a second", maxRate)
 	case m.Streams < 0 || m.Streams > maxStreams:
 		return fmt.Errorf("streams must be 0 to %d", maxStreams)
+	case !within(maxOpen, float64(m.Staff.FloodedStreams), float64(m.Center.Consoles), float64(m.Center.WideStreams)):
+		return fmt.Errorf("flooded_streams, consoles and wide_streams must be 0 to %d", maxOpen)
+	case m.Center.WideAnswerEvery != 0 && m.Center.WideAnswerEvery < time.Second:
+		return errors.New("wide_answer_every must be at least 1s, or 0 for none")
 	case !within(1, m.HotShare, m.Example, m.Flood, m.Everywhere):
 		return errors.New("hot_share, example, flood and everywhere must be 0 to 1")
 	case !(m.MinAbove <= m.MaxAbove):
@@ -117,7 +166,7 @@ func (m *Mix) Validate(subregions int) error {
 		return fmt.Errorf("max_window must be at least %v", ShortestWindow)
 	}
 	for _, c := range m.Crowds {
-		if c.At < 0 || c.For < 0 || !(c.Times > 1) || m.HighestRate() > maxRate {
+		if c.At < 0 || c.For < 0 || !(c.Times > 1) || m.HighestRate(subregions) > maxRate {
 			return fmt.Errorf("the crowd at %v needs times above 1, no negative time, and at most %d queries a second", c.At, maxRate)
 		}
 	}

@@ -33,6 +33,7 @@ type Scenario struct {
 	Danger []Rule `yaml:"danger"`
 
 	Past      Past       `yaml:"past,omitempty"`
+	Surge     StormSurge `yaml:"surge,omitempty"`
 	Attackers []Attacker `yaml:"attackers"`
 	Faults    []Fault    `yaml:"faults"`
 	Changes   []Change   `yaml:"changes,omitempty"`
@@ -154,7 +155,7 @@ func (s *Scenario) Attacks(plan *roster.Plan) []attack.Attack {
 
 // Field returns where the sensors are and what they measure.
 func (s *Scenario) Field(plan *roster.Plan) (*field.Field, error) {
-	source, err := values.New(s.Values, s.Seed, plan)
+	source, err := values.New(s.Water(plan), s.Seed, plan)
 	if err != nil {
 		return nil, err
 	}

@@ -36,6 +36,9 @@ var presets = map[string]map[string]func(*Scenario){
 		"long":    func(s *Scenario) { s.Layout.Length = 1000 },
 		"small":   func(s *Scenario) { s.Layout.Sensors, s.Layout.Length, s.Mobility.Roam = 30, 100, 80 },
 	},
+	"queries": {
+		"light": func(s *Scenario) { s.Queries = lightMix() },
+	},
 	"storm": {
 		"frames":     func(s *Scenario) { s.Radio.Loss, s.Radio.ReportLoss = 0.12, 0 },
 		"end-to-end": func(s *Scenario) { s.Radio.Loss, s.Radio.ReportLoss = 0.12, 0.12 },

@@ -49,9 +49,9 @@ func (w Wear) check(plan *roster.Plan) error {
 	return nil
 }
 
-// Timeline returns the scenario's faults and wear as single steps, in order.
+// Timeline returns the scenario's faults, surge and wear as single steps, in order.
 func (s *Scenario) Timeline(plan *roster.Plan) []Fault {
-	return Timeline(slices.Concat(s.Faults, s.Wear.draw(s.Seed, plan.Origin())))
+	return Timeline(slices.Concat(s.Faults, s.SurgeEvents(plan).Faults, s.Wear.draw(s.Seed, plan.Origin())))
 }
 
 // draw returns the same faults in every process that has the seed.

@@ -107,8 +107,8 @@ func (s *Surge) check(subregions int) error {
 		return errors.New("at, for, rise and speed cannot be negative")
 	case s.Crosses < 0 || s.Crosses > 0 && s.Speed > 0:
 		return errors.New("crosses takes the place of speed, and cannot be negative")
-	case !(s.Share > 0 && s.Share < 1):
-		return fmt.Errorf("share %v: use a number between 0 and 1, such as 0.1 for 10%% of pressure readings", s.Share)
+	case !(s.Share > 0 && s.Share <= 1):
+		return fmt.Errorf("share %v: use a number above 0 and up to 1, such as 0.1 for 10%% of pressure readings", s.Share)
 	case !(s.Above >= -maxSize && s.Above <= maxSize):
 		return fmt.Errorf("above %v: a sensor measures up to %v", s.Above, maxSize)
 	}

@@ -42,6 +42,8 @@ type swell struct {
 	speed float64
 	// crest is how far it lifts pressure, and origin where its front starts.
 	crest, origin float64
+	// floor is the lowest pressure at the crest, or minus infinity.
+	floor float64
 }
 
 // New returns the values of one seed. It reads the files to replay.
@@ -79,13 +81,17 @@ func (s *Source) addSurges(surges []*Surge) {
 		origin, speed := surge.front(s.plan)
 		for _, sub := range surge.Subregions.On(s.plan) {
 			g := &s.ground[sub]
-			exceeded := s.normal[roster.Pressure].Mean - s.normal[roster.Pressure].Spread*quantile(surge.Share)
+			above, share, floor := cmp.Or(surge.Above, 80), surge.Share, math.Inf(-1)
+			if share == 1 { // no lift takes all of a normal distribution over a limit, so the lowest few are raised to it
+				share, floor = 0.999, above+0.1
+			}
+			exceeded := s.normal[roster.Pressure].Mean - s.normal[roster.Pressure].Spread*quantile(share)
 			if t := g.tapes[roster.Pressure]; t != nil && surge.At >= 0 {
-				exceeded = t.exceeded(surge.Share)
+				exceeded = t.exceeded(share)
 			}
 			// Values are rounded to tenths, so "above 80" begins at 80.05.
-			crest := cmp.Or(surge.Above, 80) + 0.05 - exceeded
-			if w := (swell{Surge: surge, crest: crest, origin: origin, speed: speed}); surge.At < 0 {
+			crest := above + 0.05 - exceeded
+			if w := (swell{Surge: surge, crest: crest, origin: origin, speed: speed, floor: floor}); surge.At < 0 {
 				g.bygone = append(g.bygone, w)
 			} else {
 				g.swells = append(g.swells, w)
@@ -117,7 +123,11 @@ func (s *Source) Measure(id roster.SensorID, x float64, t roster.Time) (roster.V
 		swells = g.bygone[max(0, later-1):later]
 	}
 	for i := range swells {
-		lift = max(lift, swells[i].crest*swells[i].level(x, elapsed))
+		level := swells[i].level(x, elapsed)
+		lift = max(lift, swells[i].crest*level)
+		if level == 1 && kind == roster.Pressure && v+lift < swells[i].floor {
+			lift = swells[i].floor - v
+		}
 	}
 	for i := range s.boils {
 		lift = max(lift, s.boils[i].lift(x, elapsed))
