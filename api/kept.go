@@ -46,6 +46,8 @@ type Kept struct {
 	Control *int `json:"control,omitempty"`
 	// StandIn says that the process which took the action gave no answer, so this is the one that another had at that time.
 	StandIn bool `json:"stand_in,omitempty"`
+	// Served says that it is the very answer that Control served at Taken, and that the action's maker handed back.
+	Served bool `json:"served,omitempty"`
 	// Label, Watermark and Had are those of the whole answer. LeftOut is what was cut from it.
 	Label     Label        `json:"label,omitempty"`
 	Watermark Time         `json:"watermark,omitempty"`
@@ -55,6 +57,21 @@ type Kept struct {
 	Late *ShownAnswer `json:"late,omitempty"`
 	// Shown is what the action's maker says that they had before them, if they have said.
 	Shown *ShownAnswer `json:"shown,omitempty"`
+}
+
+// KeepableAnswer is the reply to a query with keepable=true.
+type KeepableAnswer struct {
+	Answer
+	Keepable Keepable `json:"keepable"`
+}
+
+// Keepable lets a note keep an answer just as it was served.
+type Keepable struct {
+	// Ticket goes in the note. Any control process takes it, at any later time. If there is none, Reason says why.
+	Ticket string `json:"ticket,omitempty"`
+	Reason string `json:"reason,omitempty"`
+	// LeftOut is set if the answer would be kept only in part, since it is too large.
+	LeftOut *EntryCounts `json:"left_out,omitempty"`
 }
 
 // ShownAnswer sums up an answer that somebody has read.
@@ -89,10 +106,14 @@ func (c EntryCounts) String() string {
 // String is as in "unavailable, 20 readings, 3 gaps".
 func (k Kept) String() string {
 	switch shown := k.Shown; {
-	case shown == nil || k.Had != nil && shown.Label == k.Label && shown.Had == *k.Had:
+	case k.Served:
+		return fmt.Sprintf("%s; as served at %v", k.outcome(), k.Taken)
+	case shown == nil:
 		return k.outcome()
 	case k.Had == nil:
 		return fmt.Sprintf("%s; shown was %s, %v", k.outcome(), shown.Label, shown.Had)
+	case shown.Label == k.Label && shown.Had == *k.Had:
+		return k.outcome() + "; ASKED AGAIN: only its label and counts are known to be as shown"
 	default:
 		return fmt.Sprintf("%s; DIFFERS from what was shown: %s, %v", k.outcome(), shown.Label, shown.Had)
 	}

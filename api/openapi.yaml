@@ -31,6 +31,7 @@ paths:
           in: query
           description: Without it the answer is JSON, unless `Accept` prefers Arrow's media type.
           schema: {type: string, enum: [json, csv, arrow]}
+        - {name: keepable, in: query, description: "The answer, in JSON, is then a KeepableAnswer, which a note can keep. It may have 500,000 entries at most.", schema: {type: boolean, enum: [true]}}
       responses:
         "200": {$ref: "#/components/responses/Answer"}
         "409": {$ref: "#/components/responses/Answer"}
@@ -480,7 +481,8 @@ paths:
                 request_id: {$ref: "#/components/schemas/RequestID"}
                 subregions: {type: string, description: What it is about; by default the whole levee., example: "3,Pump house"}
                 keep: {type: string, description: "A condition. Its signed answer, for that place and the last 10 minutes, is kept with the note.", example: pressure > 80}
-                shown: {allOf: [{$ref: "#/components/schemas/ShownAnswer"}], description: "In place of `keep`, the answer that the note rests on. Its query is asked again, and the signed answer is kept beside this."}
+                ticket: {type: string, description: "In place of `keep`, an answer's `keepable.ticket`. That very answer is kept with the note."}
+                shown: {allOf: [{$ref: "#/components/schemas/ShownAnswer"}], description: "In place of either, an answer that has no ticket. Its query is asked again, and the new answer is kept beside this."}
       responses:
         "200": {$ref: "#/components/responses/Action"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1211,12 +1213,23 @@ components:
         taken: {$ref: "#/components/schemas/Time"}
         control: {type: integer, description: The process that took the answer.}
         stand_in: {type: boolean, description: "That is not the one that took the action, which gave no answer."}
+        served: {type: boolean, description: "It came in a ticket, so it is the very answer that was served at `taken`."}
         late: {$ref: "#/components/schemas/ShownAnswer"}
         label: {$ref: "#/components/schemas/Label"}
         watermark: {$ref: "#/components/schemas/Time"}
         had: {$ref: "#/components/schemas/EntryCounts"}
         left_out: {$ref: "#/components/schemas/EntryCounts"}
         shown: {$ref: "#/components/schemas/ShownAnswer"}
+    KeepableAnswer:
+      allOf:
+        - $ref: "#/components/schemas/Answer"
+        - {type: object, required: [keepable], properties: {keepable: {$ref: "#/components/schemas/Keepable"}}}
+    Keepable:
+      type: object
+      properties:
+        ticket: {type: string, description: "For a note that is to keep this answer. Any control process takes it, at any later time."}
+        reason: {type: string, description: Why there is no ticket.}
+        left_out: {$ref: "#/components/schemas/EntryCounts"}
     ShownAnswer:
       type: object
       description: An answer that somebody has read, by their own word.

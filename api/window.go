@@ -78,6 +78,8 @@ type PlacedNote struct {
 	Subregions string `json:"subregions,omitempty"`
 	// Keep is a condition such as "pressure > 80". The answer to it, about that place and the last ten minutes, is kept with the note.
 	Keep string `json:"keep,omitempty"`
-	// Shown, in place of Keep, is the answer that the note rests on. Its query is asked again, and that answer is kept beside it.
+	// Ticket, in place of Keep, is that of a KeepableAnswer. That very answer is kept with the note.
+	Ticket string `json:"ticket,omitempty"`
+	// Shown, in place of either, sums up an answer that has no ticket. Its query is asked again, and the new answer is kept beside it.
 	Shown *ShownAnswer `json:"shown,omitempty"`
 }

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -31,7 +33,7 @@ func noteKeepsAnAnswer(p page, r running) {
 	p.enter("#act-comment", "Evacuation ordered")
 	p.click("#act-keep")
 	p.click("#act-confirm")
-	p.see("#notes", "Evacuation ordered", "About pressure in subregions 8, from ", " then: ")
+	p.see("#notes", "Evacuation ordered", "About pressure in subregions 8, from ", "As served at ")
 	file := filepath.Join(p.TempDir(), "kept.json")
 	if err := os.WriteFile(file, []byte(p.download("#notes .kept button", "*Z-*.json")), 0o600); err != nil {
 		p.Fatal(err)
@@ -124,12 +126,12 @@ func TestConsoleTakesANewRequestIDOnlyAfterAConflict(t *testing.T) {
 }
 
 // The page shows an answer whose label has changed since.
-func TestConsoleKeepsTheAnswerOnThePageAndSaysWhenTheSignedOneDiffers(t *testing.T) {
+func TestConsoleSaysWhenASavedFileDiffersFromThePage(t *testing.T) {
 	path := findBrowser(t)
 	t.Parallel()
 	_, r := up(t, t.TempDir(), "testdata/stale.yaml")
 	p := signedIn(openPage(t, path), r, 0)
-	undo := p.alter("v1/readings", "a => (window.shown = {...a, label: 'suspect', readings: [], gaps: [], pending: []})")
+	undo := p.alter("v1/readings", "a => ({...a, label: 'suspect', readings: [], gaps: [], pending: []})")
 	p.visit("?kind=pressure&above=10&subregions=1&last=1m")
 	p.see("#verdict", "suspect", "in subregion 1.")
 	undo()
@@ -138,19 +140,65 @@ func TestConsoleKeepsTheAnswerOnThePageAndSaysWhenTheSignedOneDiffers(t *testing
 	p.download("#proof", "levee-proof-*.json")
 	p.see("#export-progress", "Saved levee-proof-", "DIFFERS", "the page showed suspect")
 	p.lacks("#export-progress", "null")
+}
 
-	p.click("#handover [aria-label^=Note]")
-	p.enter("#act-by", "Anna")
-	p.enter("#act-comment", "Evacuate")
-	p.see("#act-shown", "pressure above 10 kPa in subregions 1", "suspect, 0 readings")
-	p.click("#act-keep")
-	p.click("#act-confirm")
-	p.see("#notes", "About pressure above 10 kPa in subregions 1", "Shown then: suspect, 0 readings, 0 gaps.", "differs: ")
-	kept, err := r.client.Kept(t.Context(), api.KeptIDs(r.logged("Evacuate"))...)
-	if want := p.eval("`above=10&from=${shown.from}&kind=pressure&subregions=1&to=${shown.to}`"); err != nil || kept[0].Query != want {
-		t.Errorf("the page showed %s, and this is kept: %#v, %v", want, kept, err)
+func TestConsoleKeepsTheVeryAnswerOnThePage(t *testing.T) {
+	path := findBrowser(t)
+	t.Parallel()
+	_, r := up(t, t.TempDir(), "testdata/small.yaml")
+	p := signedIn(openPage(t, path), r, 0)
+	openNote := func(comment string) {
+		p.click("#handover [aria-label^=Note]")
+		p.enter("#act-by", "Anna")
+		p.enter("#act-comment", comment)
+		p.click("#act-keep")
 	}
-	if said := listed(t, 0, "actions", "--dir", r.dir); !strings.Contains(said, "DIFFERS from what was shown: suspect, 0 readings") {
+	keptWith := func(comment string) (file api.Answer) {
+		p.see("#notes", comment, "As served at")
+		text, err := r.client.KeptAnswer(t.Context(), r.logged(comment)[0].Kept)
+		if err := cmp.Or(err, json.Unmarshal(text, &file)); err != nil {
+			t.Fatal(err)
+		}
+		return file
+	}
+	r.awaitComplete(1)
+	r.fault("kill storage 1")
+	r.requireUnavailable(1)
+	undo := p.alter("keepable=true", "a => (window.shown = a)")
+	p.visit("?kind=pressure&above=10&subregions=1&last=1m")
+	p.see("#verdict", "unavailable", "in subregion 1.")
+	undo()
+	openNote("Evacuate")
+	p.see("#act-shown", "pressure above 10 kPa in subregions 1", "unavailable, ")
+	r.fault("restart storage 1")
+	r.awaitComplete(1)
+	p.click("#act-confirm")
+	var shown api.Answer
+	if err := json.Unmarshal([]byte(p.eval("JSON.stringify(shown)")), &shown); err != nil {
+		t.Fatal(err)
+	}
+	if kept := keptWith("Evacuate"); kept.Label != api.Unavailable || !reflect.DeepEqual(kept, shown) {
+		t.Errorf("the page showed %+v, and this is kept: %+v", shown, kept)
+	}
+	if said := listed(t, 0, "actions", "--dir", r.dir); !strings.Contains(said, "unavailable, ") || !strings.Contains(said, "as served at") {
 		t.Error(said)
+	}
+
+	// A live page has no ticket. If none can be had, the note is not saved as though it kept an answer.
+	p.visit("?kind=pressure&above=10&subregions=1&last=1m&live=on")
+	p.require("!document.querySelector('#answer').matches('.stale')")
+	undo = p.alter("keepable=true", `() => Response.json({detail: 'too much'}, {status: 400})`)
+	openNote("Return")
+	p.see("#act-shown", "nothing can be kept")
+	p.require("!document.querySelector('#act-form').checkValidity()")
+	p.click("#act-cancel")
+	undo()
+	p.alter("keepable=true", "a => ({...a, subregions: a.subregions.map(p => ({...p, label: 'suspect'}))})")
+	p.click("#handover [aria-label^=Note]")
+	p.see("#act-shown", "A live answer cannot be signed", "DIFFERS from the page's in subregion 1", "kept in its place")
+	p.click("#act-confirm")
+	p.require("document.querySelectorAll('#notes .kept button').length === 2")
+	if kept := keptWith("Return"); len(kept.Readings) == 0 || kept.To <= shown.To {
+		t.Errorf("%+v is kept", kept)
 	}
 }

@@ -21,7 +21,11 @@ func verifyKept(path string, text []byte, authority ed25519.PublicKey) (*proof.K
 
 func printKept(out io.Writer, v *proof.KeptVerdict) {
 	a, k := v.Action, v.Kept
-	fmt.Fprintf(out, "verified    the Authority signed this answer at %v, %v after the action\n", k.Taken, k.Taken.UTC().Sub(a.At.UTC()))
+	if k.Served {
+		fmt.Fprintf(out, "verified    the Authority served this answer at %v, %v before the action\n", k.Taken, a.At.UTC().Sub(k.Taken.UTC()))
+	} else {
+		fmt.Fprintf(out, "verified    the Authority signed this answer at %v, %v after the action\n", k.Taken, k.Taken.UTC().Sub(a.At.UTC()))
+	}
 	fmt.Fprintf(out, "action      %s\n", plain(fmt.Sprintf("%s on %s by %s at %v: %s", a.What, a.Subject, a.By, a.At, a.Comment)))
 	fmt.Fprintf(out, "query       %s\n", plain(k.Query))
 	fmt.Fprintf(out, "answer      %s; watermark %v\n", plain(k.String()), k.Watermark)

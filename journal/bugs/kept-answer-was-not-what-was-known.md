@@ -6,7 +6,7 @@
 
 **Cause.** The console sent only a condition, which was asked about the whole levee and the last ten minutes. And a process that is short of CPU refused these queries like any others.
 
-**The fix.** A note carries the page's query, window, label and counts. The same window is asked again, the signature covers both, and the log gives the query and any difference. A saved file's line says if its label differs. Keeping the page's own rows was not done: the Authority would sign what a browser claims.
+**The fix.** A note carries the page's query, window, label and counts. The same window is asked again, the signature covers both, and the log gives the query and any difference. A saved file's line says if its label differs. Keeping the page's own rows was not done: the Authority would sign what a browser claims. [A ticket](kept-answer-was-asked-again.md) later made that safe.
 
 After a second without an answer, a brief one is asked for beside it. It has labels, gaps and counts, and no shard refuses it for load.
 
@@ -27,6 +27,6 @@ Its state stays `failed`, with no file, since it may not be what was known. So a
 **In a slow start.** A model that read the promises showed that a process which took an acknowledgement while it caught up refused its own query, and kept nothing.
 It now answers from what it has read, whenever it would list alarms. Its own parts are `unavailable`, since it may lack an enrolment or an alarm. That costs the fuller answer that it might have had within the 10 s.
 
-**Tests.** `TestAnAcknowledgementKeepsAnAnswerWhileItsShardCatchesUp`, `TestConsoleKeepsTheAnswerOnThePageAndSaysWhenTheSignedOneDiffers`, `TestProcessesThatAreShortOfCPUStillKeepTheLabelAndCounts`, `TestAStarvedProcessKeepsTheLabelAndCountsHoweverLate` and `TestAStandInsAnswerBeatsTheTakersLateOne`.
+**Tests.** `TestAnAcknowledgementKeepsAnAnswerWhileItsShardCatchesUp`, `TestConsoleSaysWhenASavedFileDiffersFromThePage`, `TestProcessesThatAreShortOfCPUStillKeepTheLabelAndCounts`, `TestAStarvedProcessKeepsTheLabelAndCountsHoweverLate` and `TestAStandInsAnswerBeatsTheTakersLateOne`.
 
 **Still open** where no answer comes in time. A starved process cannot make one sooner, and without a checked clock nothing shows that an answer is of the action's time: `TestKnownIssueAnActionKeepsNoSignedAnswerIfNoneComesInTime`.

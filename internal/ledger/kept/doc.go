@@ -2,6 +2,7 @@
 //
 // Invariants:
 //   - The signature covers the action, the time of taking and every entry, so no answer can pass for another action's.
+//   - The Authority signs only an answer that a control process made. A client can hand one back only in its ticket.
 //   - A label is only ever copied from a query's answer.
 //   - What a store has depends only on the set of records that it was given.
 //

@@ -90,28 +90,46 @@ func (s Signer) Failure(o Order, now api.Time, cause error) Record {
 // Answer returns the record of a concluded answer, or if that came too late, a Failure with its label and counts.
 // Rows that it has only tallied count as left out.
 func (s Signer) Answer(o Order, taken api.Time, a *api.Answer) Record {
-	h, had := s.head(o, taken), countsOf(a)
-	for _, t := range a.Tallies {
-		had.Readings += t.Readings
-	}
+	h := s.head(o, taken)
 	if after := taken.UTC().Sub(o.Action.At.UTC()); after.Abs() > Within {
+		had := countsWithTallies(a)
 		h.Kept.State, h.Kept.Late = api.KeptFailed, &api.ShownAnswer{Label: a.Label, Had: had}
 		h.Kept.Reason = fmt.Sprintf("the answer is dated %v from the action, so it may not be what was known; it was %s, %v", after, a.Label, had)
 		return Record{Head: codec.Sign(s.Key, kind, h)}
 	}
-	body, fitted, err := fit(a)
+	body, err := packAndDescribe(a, &h.Kept)
 	if err != nil {
 		return s.Failure(o, taken, err)
 	}
-	sum := sha256.Sum256(body)
-	h.Kept.State, h.Kept.Label, h.Kept.Watermark, h.Kept.Had, h.Body = api.KeptWhole, a.Label, a.Watermark, &had, sum[:]
-	if fitted != had {
-		if h.Kept.State = api.KeptCut; o.Brief {
-			h.Kept.Reason = "the control center had no time to list the readings"
-		}
-		h.Kept.LeftOut = &api.EntryCounts{Readings: had.Readings - fitted.Readings, Gaps: had.Gaps - fitted.Gaps, Pending: had.Pending - fitted.Pending}
+	if h.Kept.State == api.KeptCut && o.Brief {
+		h.Kept.Reason = "the control center had no time to list the readings"
 	}
+	sum := sha256.Sum256(body)
+	h.Body = sum[:]
 	return Record{codec.Sign(s.Key, kind, h), body}
+}
+
+func countsWithTallies(a *api.Answer) api.EntryCounts {
+	had := countsOf(a)
+	for _, t := range a.Tallies {
+		had.Readings += t.Readings
+	}
+	return had
+}
+
+// packAndDescribe returns as much of an answer as fits, and sets the state, label, watermark and counts of k.
+func packAndDescribe(a *api.Answer, k *api.Kept) (body []byte, err error) {
+	body, fitted, err := fit(a)
+	if err != nil {
+		return nil, err
+	}
+	had := countsWithTallies(a)
+	k.State, k.Label, k.Watermark, k.Had = api.KeptWhole, a.Label, a.Watermark, &had
+	if fitted != had {
+		k.State = api.KeptCut
+		k.LeftOut = &api.EntryCounts{Readings: had.Readings - fitted.Readings, Gaps: had.Gaps - fitted.Gaps, Pending: had.Pending - fitted.Pending}
+	}
+	return body, nil
 }
 
 // Check must have passed any record that comes from another process or from a file.

@@ -24,7 +24,7 @@ var shardNote = shardCall[api.Action, recorded]{"note", func(s *Server, c *call,
 // note adds to the operator log: that of the shard which it is about, if it names a place.
 func (s *Server) note(c *call) error {
 	var note api.PlacedNote
-	taken, err := s.readNote(c, maxNote, &note)
+	taken, err := s.readNote(c, maxNote+kept.MaxTicket, &note)
 	if err != nil {
 		return err
 	}
@@ -47,8 +47,12 @@ func (s *Server) note(c *call) error {
 		s.collectRecords(c.Context(), c.client) // another shard may have its first try, and an answer that was kept with that
 	}
 	switch {
-	case note.Keep != "" && note.Shown != nil:
-		return problem(http.StatusBadRequest, "give keep or shown, but not both. The note was not added")
+	case note.Keep != "" && note.Shown != nil, note.Ticket != "" && (note.Keep != "" || note.Shown != nil):
+		return problem(http.StatusBadRequest, "give only one of keep, ticket and shown. The note was not added")
+	case note.Ticket != "":
+		if err := s.keepServed(&action, note.Ticket); err != nil {
+			return problem(http.StatusBadRequest, "ticket: %v. The note was not added", err)
+		}
 	case note.Keep != "":
 		q, err := api.ParseCondition(note.Keep)
 		q.Subregions = subregions

@@ -52,7 +52,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 	}
 	for _, request := range []string{
 		"200 GET /v1/readings" + q, "200 GET /v1/readings" + q + "&format=csv", "409 GET /v1/readings" + q + "&require=complete",
-		"400 GET /v1/readings?kind=pressure", "200 GET /v1/readings?kind=moisture&last=1m&above=99",
+		"400 GET /v1/readings?kind=pressure", "200 GET /v1/readings?kind=moisture&last=1m&above=99", "200 GET /v1/readings" + q + "&keepable=true",
 		"200 GET /v1/overview" + q, "200 GET /v1/overview?kind=moisture&last=1m&above=99", "200 GET /v1/proof" + q,
 		fmt.Sprintf("200 GET /v1/evidence?sensor=%d&subregion=3&time=%v", hiddenSensor, w.plan.TimeOf(roster.Slot{Sensor: hiddenSensor})),
 		"200 GET /v1/status?subregions=1-5", "200 GET /v1/actions", "200 GET /v1/alarms",
@@ -116,7 +116,7 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 		api.Status{}, api.Limits{}, api.Node{}, api.Alarms{}, api.More{}, api.Alarm{}, api.Sensors{}, api.Sensor{}, api.Actions{}, api.Action{}, api.Problem{},
 		api.Token{}, api.Tokens{}, api.TokenRequest{}, api.NewToken{}, api.Revised{}, api.Revisions{},
 		api.Latest{}, api.LatestPart{}, api.LastReading{}, api.Census{}, api.Place{},
-		api.Kept{}, api.KeptList{}, api.EntryCounts{},
+		api.Kept{}, api.KeptList{}, api.EntryCounts{}, api.KeepableAnswer{}, api.Keepable{},
 		api.Control{}, api.Webhook{}, api.WebhookSecret{}, api.Notice{},
 		api.Peak{}, api.Rate{}, api.LocalRate{}, api.Stage{}, api.Stretch{}, api.Rule{}, api.Rules{}, api.Series{}, api.Trend{}, api.Step{},
 	} {

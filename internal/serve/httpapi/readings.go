@@ -121,6 +121,9 @@ func (s *Server) readings(c *call) error {
 	if err != nil {
 		return err
 	}
+	if params.Has("keepable") {
+		return s.keepableReadings(c, params, format, checkWindow)
+	}
 	q, err := s.parseQuery(params)
 	if err != nil {
 		return err

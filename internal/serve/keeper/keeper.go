@@ -5,6 +5,7 @@
 //   - An answer is taken within kept.Within of its action. Of a later one only the label and counts are kept, marked as late.
 //   - Load may leave only a brief answer, which is never refused for it, nor given up for being slow.
 //   - A second process takes one at the same time. That is kept only if the first gives none.
+//   - An answer that comes in a ticket is kept as it was served, however long ago. Nothing is asked again.
 package keeper
 
 import (
@@ -60,6 +61,7 @@ type Keeper struct {
 	// Each has room for mostAtOnce.
 	seats, briefSeats chan struct{}
 	packing           sync.Mutex
+	packingTickets    sync.Mutex
 	// lackingSince is when the comparison in progress first found an answer that the store lacks.
 	lackingSince atomic.Pointer[time.Time]
 
@@ -85,10 +87,12 @@ func (k *Keeper) Authority() ed25519.PublicKey {
 // readable undoes the escapes that a query does not need, since people read it.
 var readable = strings.NewReplacer("%3A", ":", "%2C", ",")
 
+func queryText(q api.Query) string { return readable.Replace(q.Values().Encode()) }
+
 // Keep begins to take the answer for an action that is about to be recorded, and gives the action its id. shown may be nil.
 func (k *Keeper) Keep(a *api.Action, q api.Query, shown *api.ShownAnswer) {
 	a.Kept = kept.IDOf(*a)
-	o := kept.Order{Action: *a, Query: readable.Replace(q.Values().Encode()), Taker: k.signer.Control, Shown: shown}
+	o := kept.Order{Action: *a, Query: queryText(q), Taker: k.signer.Control, Shown: shown}
 	k.begin(o)
 	if peers, _ := k.host.Peers(); len(peers) > 0 {
 		k.send(peers[0], Request{Orders: []kept.Order{o}})
@@ -166,14 +170,15 @@ func (k *Keeper) answer(ctx, trying context.Context, o kept.Order, seats chan st
 
 // sign packs large answers one at a time, so that they take one core at most.
 func (k *Keeper) sign(o kept.Order, a *api.Answer) kept.Record {
-	const large = 5000
 	taken := k.host.Now()
-	if len(a.Readings)+len(a.Gaps) > large {
+	if isLarge(a) {
 		k.packing.Lock()
 		defer k.packing.Unlock()
 	}
 	return k.signer.Answer(o, taken, a)
 }
+
+func isLarge(a *api.Answer) bool { return len(a.Readings)+len(a.Gaps) > 5000 }
 
 // takerKeeps waits for as long as the taker says that it is at work and may yet be in time, and reports whether its answer has come.
 func (k *Keeper) takerKeeps(o kept.Order) bool {

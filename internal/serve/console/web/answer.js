@@ -10,7 +10,7 @@ import { badge, bandText, count, dated, fromTo, highestOf, labels, measure, numb
 import { age, now, status } from './link.js';
 import { followButton } from './navigate.js';
 import { drawPlot } from './plot.js';
-import { asShown, rangeText, setShown } from './shown.js';
+import { fixedQuery, rangeText, setShown } from './shown.js';
 import { descending } from './situation.js';
 import { pagedTable } from './table.js';
 import { stepFor, trendIn } from './trend.js';
@@ -63,7 +63,7 @@ function sentence(query, answer) {
  * @param {URLSearchParams} query @param {Answer} answer @param {'csv' | 'proof'} form
  */
 function save(query, answer, form) {
-  const fixed = asShown(query, answer).query;
+  const fixed = fixedQuery(query, answer);
   const name = `${query.get('kind')}-${stamp(answer.to)}`;
   if (form === 'csv') download(`v1/readings?${fixed}&format=csv`, `levee-${name}.csv`, byId('export-progress'), answer.label);
   else download(`v1/proof?${fixed}`, `levee-proof-${name}.json`, byId('export-progress'), answer.label);
@@ -178,7 +178,7 @@ addEventListener('show-plot', () => {
 /** @param {URLSearchParams} query @param {Answer} answer @param {Occasion} occasion */
 export function showAnswer(query, answer, occasion) {
   keepHeights(occasion === 'renewed');
-  setShown(asShown(query, answer));
+  setShown(query, answer);
   unit = answer.query.unit;
   byId('verdict').className = answer.label;
   if (occasion === 'new') byId('export-progress').textContent = '';

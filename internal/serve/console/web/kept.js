@@ -42,8 +42,10 @@ function inWords(k) {
   const shown = k.shown && `${k.shown.label}, ${entriesText(k.shown.had)}`;
   if (!k.had) return `${about}${shown ? `Shown then: ${shown}. ` : ''}${k.late ? 'Only a late summary' : 'No answer'} is kept: ${k.reason}.`;
   const signed = `${k.label}, ${entriesText(k.had)}`;
-  if (!shown || shown === signed) return `${about}Known then: ${signed}.${lackText(k)} `;
-  return `${about}Shown then: ${shown}. The signed answer, taken at ${dated(k.taken ?? '')}, differs: ${signed}.${lackText(k)} `;
+  if (k.served) return `${about}As served at ${dated(k.taken ?? '')}: ${signed}.${lackText(k)} `;
+  if (!shown) return `${about}Known then: ${signed}.${lackText(k)} `;
+  const likeness = shown === signed ? 'may differ in all but this' : 'differs';
+  return `${about}Shown then: ${shown}. The signed answer, asked for again at ${dated(k.taken ?? '')}, ${likeness}: ${signed}.${lackText(k)} `;
 }
 
 /** What was known at an action, if an answer was to be kept. @param {Action} a */

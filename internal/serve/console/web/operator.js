@@ -4,9 +4,10 @@ import { messageOf, post, Problem, refresh } from './api.js';
 import { byId, focusOn, html, update } from './dom.js';
 import { dated } from './format.js';
 import { status } from './link.js';
-import { entriesText, onPage, questionText } from './shown.js';
+import { offerAnswer } from './shown.js';
 
-/** @import {Action, ShownAnswer} from './types.js' */
+/** @import {Offer} from './shown.js' */
+/** @import {Action} from './types.js' */
 
 const dialog = byId('act', HTMLDialogElement);
 const [by, comment, confirm] = [byId('act-by', HTMLInputElement), byId('act-comment', HTMLTextAreaElement), byId('act-confirm', HTMLButtonElement)];
@@ -34,7 +35,7 @@ function limit(field, characters) {
 /**
  * What has been typed for an action that is not yet confirmed. It outlasts the dialog and a reload. While
  * the request stays as it was sent it keeps its id, so the log has it once however often it is repeated.
- * @typedef {{text: string, keeps?: boolean, answer?: ShownAnswer, sent?: string, id?: string}} Draft
+ * @typedef {{text: string, keeps?: boolean, answer?: Offer, sent?: string, id?: string}} Draft
  */
 
 /** Asks for a name and a comment, and posts them to each path. @param {string} verb @param {string} subject @param {string} effect @param {string[]} paths @param {object} [more] other fields to post */
@@ -54,22 +55,31 @@ function confirmAction(verb, subject, effect, paths, more) {
   // The log takes a named token's name, whatever is sent.
   byId('act-name').hidden = !!status.token_name;
   [by.value, comment.value] = [status.token_name ?? sessionStorage.getItem('name') ?? '', draft.text];
-  const present = paths[0] === 'v1/notes' ? onPage() : undefined;
+  /** The offer for the answer that was on the page when the dialog opened. @type {Offer | undefined} */
+  let present;
   // A note that has been sent may be in the log, so until it is edited it keeps the answer that it had.
-  let answer = (draft.sent && draft.answer) || present;
-  const offerAnswer = () => {
-    byId('act-keeping').hidden = !answer;
-    byId('act-shown').textContent = answer ? `${questionText(answer.query)}: ${answer.label}, ${entriesText(answer.had)}` : '';
+  const offered = () => (draft.sent && draft.answer) || present;
+  const showOffer = () => {
+    const offer = offered();
+    byId('act-keeping').hidden = !offer;
+    byId('act-shown').textContent = offer?.text ?? '';
+    keeping.setCustomValidity(keeping.checked && offer && !offer.ticket ? `${offer.text} Clear this box to save the note without it.` : '');
   };
-  offerAnswer();
   keeping.checked = !!draft.keeps;
+  if (paths[0] === 'v1/notes') {
+    present = { text: 'The answer is being fetched.' };
+    offerAnswer().then((offer) => {
+      present = offer;
+      if (!signal.aborted) showOffer();
+    });
+  }
+  showOffer();
   const checkLengths = () => [limit(by, 100), limit(comment, 1000)];
   checkLengths();
   byId('act-form').oninput = () => {
     checkLengths();
     keep({ text: comment.value, keeps: keeping.checked, answer: undefined });
-    answer = present;
-    offerAnswer();
+    showOffer();
   };
   byId('act-cancel').onclick = () => dialog.close();
   dialog.onclose = () => {
@@ -83,8 +93,9 @@ function confirmAction(verb, subject, effect, paths, more) {
   byId('act-form').onsubmit = async (event) => {
     event.preventDefault();
     sessionStorage.setItem('name', by.value);
-    const note = { ...more, ...(keeping.checked && answer ? { shown: answer } : null), by: by.value.trim(), comment: comment.value };
-    keep({ answer });
+    const answer = offered();
+    const note = { ...more, ticket: keeping.checked ? answer?.ticket : undefined, by: by.value.trim(), comment: comment.value };
+    keep({ answer: note.ticket ? answer : undefined });
     if (draft.sent !== JSON.stringify(note)) keep({ sent: JSON.stringify(note), id: crypto.getRandomValues(new BigUint64Array(1))[0].toString(16) });
     [confirm.disabled, error.textContent] = [true, ''];
     let failure = '';

@@ -1,24 +1,58 @@
 // @ts-check
-// The answer that is on the page. What is saved or kept of it is asked for again, and may differ.
+// The answer that is on the page, and what a note can keep of it.
+import { get, messageOf } from './api.js';
 import { byId } from './dom.js';
-import { count, dated, unitOf } from './format.js';
+import { count, dated, places, unitOf } from './format.js';
 
-/** @import {Answer, EntryCounts, ShownAnswer} from './types.js' */
+/** @import {Answer, EntryCounts} from './types.js' */
 
-/** @type {ShownAnswer | undefined} */
+/** What a note would keep, in words. Without a ticket nothing can be kept, and the words say why. @typedef {{text: string, ticket?: string}} Offer */
+
+/** @type {{query: string, answer: Answer} | undefined} */
 let latest;
 
-/** Sums an answer up, with the query that asks for the same window. @param {URLSearchParams} query @param {Answer} answer @returns {ShownAnswer} */
-export function asShown(query, { from, to, label, readings, gaps, pending }) {
+/** The query that asks for an answer's own window. @param {URLSearchParams} query @param {Answer} answer */
+export function fixedQuery(query, { from, to }) {
   const fixed = new URLSearchParams({ ...Object.fromEntries(query), from, to });
   fixed.delete('last');
-  return { query: String(fixed), label, had: { readings: readings.length, gaps: gaps.length, pending: pending.length } };
+  return String(fixed);
 }
 
-/** @param {ShownAnswer} shown */
-export const setShown = (shown) => (latest = shown);
+/** @param {URLSearchParams} query @param {Answer} answer */
+export const setShown = (query, answer) => (latest = { query: fixedQuery(query, answer), answer });
 
-export const onPage = () => (byId('answer').hidden ? undefined : latest);
+/** Asks for an answer with the ticket by which a note can keep it. @param {URLSearchParams | string} query @returns {Promise<Answer>} */
+export const askKeepable = (query) => get('v1/readings', new URLSearchParams(`${query}&keepable=true`), 60000);
+
+/** @param {string} query @param {Answer} answer @returns {Offer} */
+function offerOf(query, { label, readings, gaps, pending, keepable }) {
+  if (!keepable?.ticket) return { text: `It cannot be kept: ${keepable?.reason}.` };
+  const had = entriesText({ readings: readings.length, gaps: gaps.length, pending: pending.length });
+  const cut = keepable.left_out ? ` It is too large to keep whole: the file will lack ${entriesText(keepable.left_out)}.` : '';
+  return { ticket: keepable.ticket, text: `${questionText(query)}: ${label}, ${had}.${cut}` };
+}
+
+/**
+ * Offers the answer that is on the page now, if there is one. An answer that the page has added up from a stream was
+ * never served whole, and has no ticket. Then its window is asked for, and the offer says so before anything is saved.
+ * @returns {Promise<Offer | undefined>}
+ */
+export async function offerAnswer() {
+  if (!latest || byId('answer').hidden) return undefined;
+  const { query, answer: shown } = latest;
+  if (shown.keepable) return offerOf(query, shown);
+  try {
+    const served = await askKeepable(query);
+    const labels = new Map(served.subregions.map((p) => [p.subregion, p.label]));
+    const changed = shown.subregions.filter((p) => labels.get(p.subregion) !== p.label).map((p) => p.subregion);
+    const differs = changed.length ? ` Its label DIFFERS from the page's in ${places(changed)}.` : '';
+    const offer = offerOf(query, served);
+    if (!offer.ticket) return offer;
+    return { ...offer, text: `A live answer cannot be signed, so its window was asked for just now.${differs} This is kept in its place: ${offer.text}` };
+  } catch (error) {
+    return { text: `A live answer cannot be signed, and asking for its window failed, so nothing can be kept. ${messageOf(error)}` };
+  }
+}
 
 /** @param {URLSearchParams} query */
 export function rangeText(query) {

@@ -1,7 +1,8 @@
 // @ts-check
 // A standing query: its events, added up to an answer.
-import { aborted, get, maxJSON, messageOf, Problem, send, tooLarge, untilMoved } from './api.js';
+import { aborted, maxJSON, messageOf, Problem, send, tooLarge, untilMoved } from './api.js';
 import { Unshown } from './missed.js';
+import { askKeepable } from './shown.js';
 
 /** @import {Missed} from './missed.js' */
 /** @import {Answer, Gap, Label, Pending, Reading} from './types.js' */
@@ -158,9 +159,9 @@ export class Standing {
 
   /** Asks once for the whole answer. @param {AbortSignal} signal */
   async ask(signal) {
-    const answer = await get('v1/readings', this.query, 60000);
+    const answer = await askKeepable(this.query);
     signal.throwIfAborted();
-    this.take('answer', answer);
+    this.take('answer', { ...answer, keepable: undefined }); // the sum goes on to change, and the ticket would not
     return answer;
   }
 

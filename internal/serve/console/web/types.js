@@ -41,15 +41,14 @@
 /** @typedef {{kind: string, value: number, low?: boolean, by_band?: boolean, sensor: number, subregion: number, time: string, km?: number}} Peak */
 /**
  * @typedef {{label: Label, watermark: string, from: string, to: string, started: string, query: Question, totals: {silent: number}, subregions: Part[],
- *   gaps: Gap[], pending: Pending[], readings: Reading[]}} Answer
+ *   gaps: Gap[], pending: Pending[], readings: Reading[], keepable?: {ticket?: string, reason?: string, left_out?: EntryCounts}}} Answer
  */
 /** @typedef {{at: string, what: string, subject: string, by: string, comment: string, kept?: string, pending?: boolean, awaits_storage?: boolean, date_unconfirmed?: boolean}} Action */
 /** @typedef {{readings: number, gaps: number, pending: number}} EntryCounts */
 /**
  * @typedef {{id: string, state: string, reason?: string, query?: string, label?: Label, had?: EntryCounts, left_out?: EntryCounts,
- *   taken?: string, late?: {label: Label, had: EntryCounts}, shown?: {label: Label, had: EntryCounts}}} Kept
+ *   taken?: string, served?: boolean, late?: {label: Label, had: EntryCounts}, shown?: {label: Label, had: EntryCounts}}} Kept
  */
-/** @typedef {{query: string, label: Label, had: EntryCounts}} ShownAnswer */
 /**
  * @typedef {{id: string, kind: string, subregions: number[], processes: string[], affected: number[],
  *   opened: string, raised: string, asks?: string, closed: string | null, suspects: string[] | null, proven: string[] | null, reason: string,
