@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unique"
 )
 
 // Time is an instant in milliseconds since the Unix epoch. In JSON it is
@@ -111,6 +112,8 @@ type Answer struct {
 	Tallies []Tally `json:"-"`
 	// Latest is too: what each shard has found of its sensors' newest readings, packed.
 	Latest [][]byte `json:"-"`
+	// Sheets is too: the rows of a stream's round that are not among Readings, packed and shared.
+	Sheets []unique.Handle[string] `json:"-"`
 }
 
 // Tally sums up the rows that a part has counted instead of listing them.

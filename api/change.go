@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"reflect"
 	"slices"
 )
 
@@ -61,8 +60,8 @@ func (a *Answer) relabel(l *Labeling) error {
 // ChangeTo returns the Change that turns the answer's entries into the next
 // one's. Both answers must have come from Apply, which puts entries in order.
 func (a *Answer) ChangeTo(next *Answer) (c Change) {
-	c.Gone.Gaps, c.Gaps = differ(a.Gaps, next.Gaps, compareGaps, sameEntry)
-	c.Gone.Pending, c.Pending = differ(a.Pending, next.Pending, comparePending, sameEntry)
+	c.Gone.Gaps, c.Gaps = differ(a.Gaps, next.Gaps, compareGaps, sameGap)
+	c.Gone.Pending, c.Pending = differ(a.Pending, next.Pending, comparePending, samePending)
 	// A reading never alters.
 	c.Gone.Readings, c.Readings = differ(a.Readings, next.Readings, compareReadings, func(_, _ *Reading) bool { return true })
 	return c
@@ -76,9 +75,13 @@ func (a *Answer) ChangeFor(news Entries) (c Change) {
 			c.Readings = append(c.Readings, r)
 		}
 	}
-	for _, p := range a.Pending {
-		if p.deliveredIn(c.Readings) {
-			c.Gone.Pending = append(c.Gone.Pending, p)
+	rest := a.Pending
+	for _, r := range c.Readings {
+		first, _ := slices.BinarySearchFunc(rest, r, Pending.compareSlot)
+		for rest = rest[first:]; len(rest) > 0 && rest[0].compareSlot(r) == 0; rest = rest[1:] {
+			if rest[0].deliveredIn(c.Readings) {
+				c.Gone.Pending = append(c.Gone.Pending, rest[0])
+			}
 		}
 	}
 	for _, p := range slices.SortedFunc(slices.Values(news.Pending), comparePending) {
@@ -97,8 +100,16 @@ func (p *Pending) deliveredIn(readings []Reading) bool {
 	if i == len(readings) {
 		return false
 	}
-	r := &readings[i]
-	return r.Subregion == p.Subregion && r.Time == p.Time && r.Sensor == p.Sensor && (p.Band[1] == nil || r.Value <= *p.Band[1])
+	return p.compareSlot(readings[i]) == 0 && p.Band.Holds(readings[i].Value)
+}
+
+func (p Pending) compareSlot(r Reading) int {
+	return cmp.Or(p.Subregion-r.Subregion, cmp.Compare(p.Time, r.Time), p.Sensor-r.Sensor)
+}
+
+// Holds reports whether a value lies in the band.
+func (b Band) Holds(value float64) bool {
+	return (b[0] == nil || value > *b[0]) && (b[1] == nil || value <= *b[1])
 }
 
 // Answers promise only the order of subregion and time. These orders refine
@@ -109,6 +120,9 @@ func (a *Answer) sort() {
 	slices.SortFunc(a.Pending, comparePending)
 	slices.SortFunc(a.Readings, compareReadings)
 }
+
+// Compare orders readings as Apply keeps them: by subregion, time, sensor, value and place.
+func (r Reading) Compare(o Reading) int { return compareReadings(r, o) }
 
 func compareReadings(a, b Reading) int {
 	switch {
@@ -144,7 +158,21 @@ func orLowest(x *float64) float64 {
 	return *x
 }
 
-func sameEntry[T any](a, b *T) bool { return reflect.DeepEqual(a, b) }
+func sameGap(a, b *Gap) bool {
+	plain := func(g Gap) Gap {
+		g.Band, g.KM, g.Value = nil, nil, nil
+		return g
+	}
+	return plain(*a) == plain(*b) && sameBand(a.Band, b.Band) && sameNumber(a.KM, b.KM) && sameNumber(a.Value, b.Value)
+}
+
+func samePending(a, b *Pending) bool { return sameBand(&a.Band, &b.Band) && sameNumber(a.KM, b.KM) }
+
+func sameBand(a, b *Band) bool {
+	return a == b || a != nil && b != nil && sameNumber(a[0], b[0]) && sameNumber(a[1], b[1])
+}
+
+func sameNumber(a, b *float64) bool { return a == b || a != nil && b != nil && *a == *b }
 
 // differ returns the entries that only the first, and only the second, of two sorted lists has.
 func differ[T any](before, after []T, compare func(a, b T) int, same func(a, b *T) bool) (gone, added []T) {

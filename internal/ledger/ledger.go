@@ -278,6 +278,7 @@ func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
 		l.history.adopted[i].unsaved = nil
 	}
 	l.dropUnusedExcerpts()
+	l.dropUnusedSheets()
 	clear(l.views)
 }
 

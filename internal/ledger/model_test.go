@@ -345,7 +345,8 @@ func (m *model) challenge() {
 	}
 }
 
-func TestAnswersMatchAPlainModel(t *testing.T) {
+// newModel returns one whose neighbouring subregions have reported in full.
+func newModel(t *testing.T, seed uint64, seals bool) *model {
 	config := roster.DefaultConfig(1e15, 7)
 	// The sensors all but stand still, so that their silence is charged at home.
 	config.Sensors, config.Spares, config.TopSpeed = slices.Repeat([]int{4}, 7), 0, 0.01
@@ -354,21 +355,26 @@ func TestAnswersMatchAPlainModel(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	labels := map[api.Label]int{}
-	for seed := range uint64(300) {
-		m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0)), plan: plan, disk: disk.NewMemory(), seals: seed >= 150}
-		m.open()
-		var neighbours []ledger.Verified
-		for _, s := range []int{modelled - 1, modelled + 1} {
-			for _, id := range plan.Members(s) {
-				for period := range roster.Period(modelPeriods) {
-					neighbours = append(neighbours, ledger.Verified{Report: &report.Report{
-						Header: report.Header{Slot: roster.Slot{Sensor: id, Period: period}, Subregion: s, X: 128, HasReading: true},
-					}})
-				}
+	m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0)), plan: plan, disk: disk.NewMemory(), seals: seals}
+	m.open()
+	var neighbours []ledger.Verified
+	for _, s := range []int{modelled - 1, modelled + 1} {
+		for _, id := range plan.Members(s) {
+			for period := range roster.Period(modelPeriods) {
+				neighbours = append(neighbours, ledger.Verified{Report: &report.Report{
+					Header: report.Header{Slot: roster.Slot{Sensor: id, Period: period}, Subregion: s, X: 128, HasReading: true},
+				}})
 			}
 		}
-		m.ledger.Enter(neighbours)
+	}
+	m.ledger.Enter(neighbours)
+	return m
+}
+
+func TestAnswersMatchAPlainModel(t *testing.T) {
+	labels := map[api.Label]int{}
+	for seed := range uint64(300) {
+		m := newModel(t, seed, seed >= 150)
 		for range 60 {
 			m.step()
 			if m.seals && m.random.IntN(4) == 0 {

@@ -25,6 +25,7 @@ type page struct {
 	dirty     bool
 	// shared is set if the page is not the ledger's own to change: it is empty, or from segments.
 	shared bool
+	sheets madeSheets
 }
 
 // slotKey identifies a slot within its page. The bits are the sensor's phase in milliseconds
@@ -187,6 +188,7 @@ func (l *Ledger) edit(s int, period roster.Period) *page {
 // editFound is edit for a page that has just been read.
 func (l *Ledger) editFound(s int, period roster.Period, p *page) *page {
 	l.dropExcerpts(s, period)
+	p.sheets.drop()
 	if !p.dirty {
 		if p.shared {
 			p = p.clone()

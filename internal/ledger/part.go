@@ -178,6 +178,9 @@ func (t *partBuilder) readLocked(periods run) (next roster.Period) {
 
 // readRows reads the rows and notes of a chunk, in the cheapest way that there is.
 func (t *partBuilder) readRows(periods run) (next roster.Period) {
+	if t.Sheets {
+		return t.readSheets(periods)
+	}
 	next = t.readExcerpts(periods)
 	if next == periods.First {
 		next = t.readSealed(periods.First)

@@ -184,7 +184,7 @@ func (h *history) joined(all, more *sealedInterval) *sealedInterval {
 		if !more.pages[i].empty() {
 			p := all.pages[i].clone()
 			p.add(h.plan, &more.pages[i])
-			both.pages[i], both.pages[i].shared = *p, true
+			both.pages[i] = page{Rows: p.Rows, Notes: p.Notes, Conflicts: p.Conflicts, shared: true}
 		}
 	}
 	return both

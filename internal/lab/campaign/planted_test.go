@@ -70,8 +70,9 @@ var plants = []plant{
 	{"place/km-is-off", "where the sensor was", []edit{{"proto/roster/km.go", "float64(x)+0.5", "float64(x)+4.5"}}},
 	{"place/filter-drops-silence", "gap", []edit{{"ledger/silent_gaps.go", "filtered && !t.Filter.Wants(roster.SensorID(r.Sensor))", "filtered"}}},
 
-	{"stream/pending-outlives-its-reading", "gaps and pending entries", []edit{{"ledger/query/feed.go", "change := f.standing.ChangeTo(&next)", "change := f.standing.ChangeTo(&next)\nchange.Gone.Pending = nil"}}},
-	{"stream/only-news-brings-rows", "promise 1", []edit{{"ledger/query/feed.go", "change := f.standing.ChangeTo(&next)", "if f.standing.Subregions != nil {\nnext.Readings = slices.DeleteFunc(slices.Clone(f.standing.Readings), func(r api.Reading) bool { return r.Time <= next.From })\n}\nchange := f.standing.ChangeTo(&next)"}}},
+	{"stream/pending-outlives-its-reading", "gaps and pending entries", []edit{{"ledger/query/feed.go", "change = f.standing.changeTo(&next)", "change = f.standing.changeTo(&next)\nchange.Gone.Pending = nil"}}},
+	{"stream/only-news-brings-rows", "promise 1", []edit{{"ledger/query/feed.go", "change = f.standing.changeTo(&next)", "next.cursor.Sheets, next.cursor.To = f.standing.cursor.Sheets, f.standing.cursor.To\nnext.Readings = slices.DeleteFunc(slices.Clone(f.standing.Readings), func(r api.Reading) bool { return r.Time <= next.From })\nchange = f.standing.changeTo(&next)"}}},
+	{"stream/sheet-outlives-its-page", "promise 1", []edit{{"ledger/page.go", "p.sheets.drop()", ""}}},
 	{"stream/label-without-a-probe", "down or cut off", []edit{{"ledger/query/feed.go", "// News that has overtaken", "if r%2 == 0 && f.standing.Label == api.Complete && next.Label == api.Unavailable {\nnext.Label, next.Subregions, next.Gaps = api.Complete, f.standing.Subregions, nil\n}\n// News that has overtaken"}}},
 
 	{"clock/own-clock-is-trusted", "window", []edit{{"shard/clock.go", "at != 0 && wall.Sub(at).Abs() <= clock.Tolerance", "at != 0 || n.Ready()"}}},

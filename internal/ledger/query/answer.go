@@ -14,6 +14,7 @@ func (q *Query) EmptyAnswerIn(a *api.Answer) *api.Answer {
 	*a = api.Answer{
 		Label: api.Complete, Watermark: q.Watermark.Stamp(), From: q.From.Stamp(), To: q.To.Stamp(), Started: q.Started.Stamp(),
 		Subregions: emptied(a.Subregions), Gaps: emptied(a.Gaps), Pending: emptied(a.Pending), Readings: emptied(a.Readings), Counted: a.Counted[:0],
+		Sheets: a.Sheets[:0],
 	}
 	return a
 }
@@ -44,6 +45,7 @@ func Append(whole, more *api.Answer) {
 	whole.Counted = piecewise.Append(whole.Counted, more.Counted)
 	whole.Tallies = append(whole.Tallies, more.Tallies...)
 	whole.Latest = append(whole.Latest, more.Latest...)
+	whole.Sheets = append(whole.Sheets, more.Sheets...)
 }
 
 // Hasty reports whether an answer has a gap that is not yet overdue, and so must be asked for again at the earliest watermark.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/sheet"
+	"example.com/levee/internal/proto/roster"
 )
 
 const (
@@ -21,14 +23,16 @@ const (
 // Round numbers the times that a feed's query is asked.
 type Round uint64
 
-// Feed is what every reader of one standing query has been told. It is not
-// safe for concurrent use.
+// Feed is what every reader of one standing query has been told. It has no copy of the rows: see package sheet.
+// It is not safe for concurrent use.
 type Feed struct {
 	// AllParts is as in api.StreamQuery.
 	AllParts bool
+	// Choice is from Query.Choice. It may be nil if no answer has Sheets.
+	Choice *sheet.Choice
 
-	// standing is what the events so far add up to. It is empty before the first Confirm.
-	standing api.Answer
+	// standing is empty before the first Confirm.
+	standing standing
 	// begun is the latest round, and confirmed the latest whose answer was used.
 	begun, confirmed Round
 	// recent is the news that the answer of a round under way may lack.
@@ -56,9 +60,31 @@ func (f *Feed) Begin() Round {
 	return f.begun
 }
 
-// Standing returns the answer that the events so far add up to. It is valid
-// until the next call.
-func (f *Feed) Standing() *api.Answer { return &f.standing }
+// Choice returns what picks the query's rows from its sheets.
+func (q *Query) Choice(plan *roster.Plan) *sheet.Choice {
+	return &sheet.Choice{Plan: plan, Values: q.Values, Sensors: q.Filter.Sensors, KM: q.Filter.KM}
+}
+
+// Head returns the answer that the events so far add up to, but for the rows of its Sheets. It is valid until the next call.
+func (f *Feed) Head() *api.Answer { return &f.standing.Answer }
+
+// Sheets returns those that the feed refers to. The list never changes.
+func (f *Feed) Sheets() []sheet.Sheet { return f.standing.cursor.Sheets }
+
+// Snapshot returns all that the events so far add up to.
+func (f *Feed) Snapshot() *Snapshot {
+	s := &Snapshot{Head: new(api.Answer), cursor: f.standing.cursor}
+	_ = s.Head.Apply(api.Event{Answer: f.Head()}) // it copies the lists
+	return s
+}
+
+// Unconfirmed counts the entries of the news that it keeps until a round has had them.
+func (f *Feed) Unconfirmed() (entries int) {
+	for i := range f.recent {
+		entries += f.recent[i].Len()
+	}
+	return entries
+}
 
 // Hear takes authentic readings and pending entries that match the query, and
 // returns the change for those that are new, or nil. It keeps e.
@@ -67,7 +93,7 @@ func (f *Feed) Hear(e api.Entries) *api.Change {
 	if f.confirmed == 0 {
 		return nil
 	}
-	change := add(&f.standing, e, f.standing.From)
+	change := f.standing.add(e, f.standing.From)
 	// The window has moved on since these were noted.
 	if passed := between(e, math.MinInt64, f.standing.From); passed.Len() > 0 {
 		change = cmp.Or(change, new(api.Change))
@@ -76,52 +102,37 @@ func (f *Feed) Hear(e api.Entries) *api.Change {
 	return change
 }
 
-// Confirm takes a round's answer, of which it keeps nothing. It returns the
+// Confirm takes a round's answer, of which it keeps only the list of Sheets, with no bare marks. It returns the
 // change, if any, and the label that follows it. Both are nil if a later round
 // has overtaken this one.
 func (f *Feed) Confirm(r Round, a *api.Answer) (*api.Change, *api.Labeling) {
 	if r <= f.confirmed {
 		return nil, nil
 	}
+	first := f.confirmed == 0
 	f.confirmed = r
 	late := f.passedUnsent(a.From)
 	f.recent = slices.DeleteFunc(f.recent, func(n news) bool { return n.after < r })
-	var next api.Answer
-	_ = next.Apply(api.Event{Answer: a}) // an answer always fits
-	// News stretches the window, but the answer has accounted for no slot beyond its own.
-	next.Watermark = min(next.Watermark, next.To)
+	next := standingOf(a, f.Choice)
+	next.keepUnanswered(&f.standing)
 	// News that has overtaken the answer stays if it is newer than the watermark,
 	// where the answer promises nothing. Older news would contradict a gap or a
 	// count, so it is taken back until the next round.
 	for _, n := range f.recent {
 		if !n.late {
-			add(&next, n.Entries, max(next.From, next.Watermark))
+			next.add(n.Entries, max(next.From, next.Watermark))
 		}
 	}
-	change := f.standing.ChangeTo(&next)
+	var change api.Change
+	if !first { // no reader is there yet to be told
+		change = f.standing.changeTo(&next)
+	}
 	f.standing, change.Late = next, late
 	label := f.label(a.To)
-	f.lapses.Note(api.Event{Answer: &next})
+	f.lapses.Note(api.Event{Answer: &next.Answer})
 	f.lapses.Note(api.Event{Label: label})
-	label.Missed, f.missed = label.Missed.Join(f.missed).Join(f.passedUnshown(&next)), nil
+	label.Missed, f.missed = label.Missed.Join(f.missed).Join(f.passedUnshown(&next.Answer)), nil
 	return unlessEmpty(change), label
-}
-
-// add puts into an answer the entries newer than after that it lacks, and
-// stretches its window to hold them. It returns the change, or nil.
-func add(a *api.Answer, e api.Entries, after api.Time) *api.Change {
-	c := a.ChangeFor(e)
-	c.Readings = slices.DeleteFunc(c.Readings, func(r api.Reading) bool { return r.Time <= after })
-	// At or before the watermark a missing reading is a gap, which only an answer can explain.
-	c.Pending = slices.DeleteFunc(c.Pending, func(p api.Pending) bool { return p.Time <= max(after, a.Watermark) })
-	for _, r := range c.Readings {
-		a.To = max(a.To, r.Time)
-	}
-	for _, p := range c.Pending {
-		a.To = max(a.To, p.Time)
-	}
-	_ = a.Apply(api.Event{Change: &c}) // it was made to fit
-	return unlessEmpty(c)
 }
 
 func unlessEmpty(c api.Change) *api.Change {

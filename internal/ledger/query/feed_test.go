@@ -107,7 +107,7 @@ func TestEventsAddUpToEachRoundsAnswer(t *testing.T) {
 				case label == nil:
 					return
 				case sum.Subregions == nil:
-					apply(api.Event{Answer: feed.Standing()})
+					apply(api.Event{Answer: feed.Snapshot().Answer()})
 				case change != nil:
 					apply(api.Event{Change: change})
 				}
@@ -166,7 +166,7 @@ func TestVersionsThatDifferOnlyInPlaceBreakNoStream(t *testing.T) {
 		var feed Feed
 		var sum api.Answer
 		feed.Confirm(feed.Begin(), answer())
-		err := cmp.Or(sum.Apply(api.Event{Answer: feed.Standing()}), sum.Apply(api.Event{Change: next(&feed)}))
+		err := cmp.Or(sum.Apply(api.Event{Answer: feed.Snapshot().Answer()}), sum.Apply(api.Event{Change: next(&feed)}))
 		if err != nil || !slices.Equal(sum.Readings, []api.Reading{here, there}) {
 			t.Errorf("%s: the reader has %v: %v", name, sum.Readings, err)
 		}
@@ -184,7 +184,7 @@ func TestALabelVouchesForNothingBeyondTheWindowThatWasAsked(t *testing.T) {
 	if vouched := min(label.To, label.Watermark); label.Label != api.Complete || vouched != 100 {
 		t.Errorf("the label is %v up to %d, but the answer was complete up to 100", label.Label, vouched)
 	}
-	if rows := feed.Standing().Readings; len(rows) != 2 {
+	if rows := feed.Snapshot().Answer().Readings; len(rows) != 2 {
 		t.Errorf("a row that contradicts no count was taken back, which leaves %v", rows)
 	}
 }

@@ -19,8 +19,8 @@ func TestALabelHasEveryPartAndTheTotalsOnlyIfAskedFor(t *testing.T) {
 func TestAPendingEntryStretchesTheWindow(t *testing.T) {
 	var feed Feed
 	feed.Confirm(feed.Begin(), &api.Answer{To: 10, Watermark: 5})
-	if feed.Hear(api.Entries{Pending: []api.Pending{{Time: 12}}}); feed.Standing().To != 12 {
-		t.Errorf("it ends at %v", feed.Standing().To)
+	if feed.Hear(api.Entries{Pending: []api.Pending{{Time: 12}}}); feed.Snapshot().Answer().To != 12 {
+		t.Errorf("it ends at %v", feed.Snapshot().Answer().To)
 	}
 }
 

@@ -60,7 +60,7 @@ func (f *Feed) passedUnsent(from api.Time) *api.Entries {
 			passed.Readings, passed.Pending = append(passed.Readings, e.Readings...), append(passed.Pending, e.Pending...)
 		}
 	}
-	unsent := f.standing.ChangeFor(passed).Entries
+	unsent := f.standing.changeFor(passed).Entries
 	unsent.Readings = slices.Compact(unsent.Readings)
 	unsent.Pending = slices.DeleteFunc(unsent.Pending, func(p api.Pending) bool {
 		return slices.ContainsFunc(f.standing.Gaps, func(g api.Gap) bool {

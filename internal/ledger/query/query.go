@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/sheet"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -30,6 +31,10 @@ type Query struct {
 	CountUpTo roster.Time `json:",omitempty"`
 	// Latest, if set, has each shard add its sensors' newest readings to the answer's Latest. It goes with CountUpTo.
 	Latest *Latest `json:",omitempty"`
+	// Sheets has the rows given as the answer's Sheets, but for some sealed ones. Only a Feed can read those.
+	Sheets bool `json:",omitempty"`
+	// Held names the sheets that the asker has, and that another process therefore leaves out.
+	Held sheet.Marks `json:",omitempty"`
 	// Started is when the network began. A window may begin sooner, and the answer says so.
 	Started roster.Time
 	// Bordering are the subregions whose parts must name the slots that they count, since another shard's may count them too.

@@ -104,6 +104,8 @@ type exchange struct {
 	entry    *controlHost
 	whole    query.Query
 	requests []*request
+	// round is set if it is a stream's.
+	round *streamRound
 	// earliest is the watermark that it came with.
 	earliest roster.Time
 	// unanswered counts the requests that are still out.
@@ -116,6 +118,8 @@ type request struct {
 	exchange *exchange
 	query.ShardSplit
 	answer *api.Answer
+	// plain is what an ordinary query would have got in a round's place, if the simulation wants that.
+	plain *api.Answer
 }
 
 // ask sends a query to the control processes in turn, and has the answer checked.
@@ -144,8 +148,11 @@ func (s *Simulation) ask(q loadgen.Query, done func(*loadgen.Exchange)) {
 
 // askAt gives a query to one process, which sets the window by its own clock.
 func (s *Simulation) askAt(entry *controlHost, q loadgen.Query, done func(*loadgen.Exchange)) {
-	x := &exchange{sim: s, Exchange: loadgen.Exchange{Query: q, Due: s.now, Sent: s.now}, done: done}
-	x.begin(entry)
+	s.newExchange(q, done).begin(entry)
+}
+
+func (s *Simulation) newExchange(q loadgen.Query, done func(*loadgen.Exchange)) *exchange {
+	return &exchange{sim: s, Exchange: loadgen.Exchange{Query: q, Due: s.now, Sent: s.now}, done: done}
 }
 
 func (x *exchange) begin(entry *controlHost) {
@@ -167,7 +174,7 @@ func (x *exchange) begin(entry *controlHost) {
 	for _, share := range query.Split(s.Plan, x.whole.Subregions) {
 		x.requests = append(x.requests, &request{exchange: x, ShardSplit: share})
 	}
-	x.earliest = x.whole.Watermark
+	x.earliest, x.whole.Sheets = x.whole.Watermark, x.round != nil
 	x.sendAll(x.watermark(now), now)
 }
 
@@ -176,7 +183,7 @@ func (x *exchange) sendAll(watermark, now roster.Time) {
 	x.whole.Watermark, x.whole.Unchecked, x.whole.Sent = watermark, x.entry.control.Unchecked(now), now
 	x.unanswered = len(x.requests)
 	for _, r := range x.requests {
-		r.answer = nil
+		r.answer, r.plain = nil, nil
 		r.send()
 	}
 }
@@ -240,7 +247,7 @@ func (r *request) send() {
 		var pending *control.PendingQuery
 		read := func() {
 			h.waiting = slices.DeleteFunc(h.waiting, func(o *request) bool { return o == r })
-			if r.answer = pending.Answer(); !r.void() {
+			if r.answer = r.read(pending); !r.void() {
 				r.exchange.answered()
 			}
 		}
@@ -260,8 +267,10 @@ func (x *exchange) answered() {
 	}
 	hasty := x.hasty()
 	query.Conclude(x.sim.Plan, x.Query.Query, x.Answer)
+	x.concludeRound()
 	if hasty {
 		x.Received = x.sim.now
+		x.listRows()
 		x.sim.checker.Hasty(&x.Exchange)
 		x.sendAll(x.earliest, x.entry.time())
 		return

@@ -75,6 +75,8 @@ type Options struct {
 	Exchange    func(*loadgen.Exchange)
 	Streamed    func(*loadgen.Streamed)
 	Observation func(loadgen.Observation)
+	// Labelled, if set, follows each label of a stream, with the answer that an ordinary query would have got in its place.
+	Labelled func(stream string, plain *api.Answer)
 	// Confirmed sees each operator action once the control center has confirmed it.
 	Confirmed func(subregion int, a api.Action)
 	// Logged sees each batch that reaches control process 0, unchecked, and some more than once.

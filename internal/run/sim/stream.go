@@ -58,14 +58,16 @@ func (st *streamClient) tick() {
 	for _, share := range query.Split(st.sim.Plan, c.query.Subregions) {
 		c.sources[share.Shard] = st.sim.replicaFor(c.entry, share.Shard)
 	}
-	round := c.feed.Begin()
+	round := &streamRound{Round: c.feed.Begin(), held: c.feed.Sheets(), choice: c.feed.Choice}
 	c.rounds++
-	st.sim.askAt(c.entry, st.Query, func(x *loadgen.Exchange) {
+	x := st.sim.newExchange(st.Query, func(x *loadgen.Exchange) {
 		c.rounds--
 		if x.Answer != nil && st.connection == c && c.alive() {
 			st.confirm(round, x.Answer)
 		}
 	})
+	x.round = round
+	x.begin(c.entry)
 }
 
 func (st *streamClient) connect() {
@@ -80,28 +82,31 @@ func (st *streamClient) connect() {
 		if err != nil {
 			st.sim.fail(err)
 		}
-		st.connection = &connection{entry: h, life: h.life, query: q, feed: query.Feed{AllParts: st.AllParts}, sources: map[int]*controlHost{}}
+		st.connection = &connection{entry: h, life: h.life, query: q, feed: query.Feed{AllParts: st.AllParts, Choice: q.Choice(h.plan)}, sources: map[int]*controlHost{}}
 		return
 	}
 }
 
-func (st *streamClient) confirm(round query.Round, a *api.Answer) {
+func (st *streamClient) confirm(round *streamRound, a *api.Answer) {
 	c := st.connection
 	if len(a.Subregions) != len(c.query.Subregions) { // more have begun
 		st.connection = nil
 		return
 	}
-	change, label := c.feed.Confirm(round, a)
+	change, label := c.feed.Confirm(round.Round, a)
 	switch {
 	case label == nil:
 		return
 	case !c.opened:
-		st.receive(loadgen.Streamed{Event: api.Event{Answer: c.feed.Standing()}})
+		st.receive(loadgen.Streamed{Event: api.Event{Answer: c.feed.Snapshot().Answer()}})
 	case change != nil:
 		st.receive(loadgen.Streamed{Event: api.Event{Change: change}})
 	}
 	c.opened, st.labelled = true, st.sim.now
 	st.receive(loadgen.Streamed{Event: api.Event{Label: label}})
+	if round.plain != nil {
+		st.sim.options.Labelled(st.Name, round.plain)
+	}
 }
 
 // hear has a process pass its ledger's news to the stream, if it is the stream's source.

@@ -1,12 +1,15 @@
 package sim_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 )
@@ -33,6 +36,69 @@ func TestStreamsKeepThePromisesAcrossShardsAndFaults(t *testing.T) {
 	if surface.Count() == 0 || surface.Quantile(0.5) > r.Surface.All.Quantile(0.5)+20*time.Millisecond || streams.Spacing.Quantile(1) > time.Second {
 		t.Errorf("%v", r)
 	}
+}
+
+// At each label, a stream has what an ordinary query would have got. Beyond the watermark it may have more, and so it may of a shard that did not answer.
+func TestAStreamEqualsThePlainAnswerAtEachLabel(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`
+extends: storm
+layout: {subregions: 6, sensors: 40, length: 150}
+deployment: {shard_size: 2}
+queries: {rate: 0, census: 0, watch: 1, streams: 2}
+values: {floods: [{subregions: all, at: 10s, rise: 10s, share: 0.8}]}
+attackers: [{kind: contradict, subregions: 3, at: 40s, sensors: 10, budget: 1}]
+faults:
+  - {what: cut, who: storage 0-1, from: control, at: 50s, for: 50s}
+  - {what: kill, who: control 2, at: 70s, for: 20s}
+  - {what: kill, who: control 4, at: 120s, for: 40s}
+  - {what: kill, who: control 5, at: 120s, for: 40s}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	sums, seen := map[string]*api.Answer{}, map[string]int{}
+	streamed := func(e *loadgen.Streamed) {
+		if sums[e.Name] == nil {
+			sums[e.Name] = new(api.Answer)
+		}
+		if err := sums[e.Name].Apply(e.Event); e.Error == "" && err != nil {
+			t.Fatal(err)
+		}
+		if c := e.Event.Change; c != nil && slices.ContainsFunc(c.Readings, func(r api.Reading) bool { return r.Time <= sums[e.Name].Watermark }) {
+			seen["a late reading"]++
+		}
+	}
+	labelled := func(name string, answer *api.Answer) {
+		sum, plain := sums[name], new(api.Answer)
+		_ = plain.Apply(api.Event{Answer: answer}) // it puts the entries in order
+		part := func(subregion int) api.Part { return plain.Subregions[subregion-plain.Subregions[0].Subregion] }
+		c := plain.ChangeTo(sum)
+		unexplained := slices.DeleteFunc(c.Readings, func(r api.Reading) bool {
+			seen["a row of a shard that did not answer"] += count(query.Unanswered(part(r.Subregion)))
+			return r.Time > sum.Watermark || query.Unanswered(part(r.Subregion))
+		})
+		if len(unexplained)+len(c.Gone.Readings)+len(c.Gaps)+len(c.Gone.Gaps) > 0 || sum.Label != plain.Label || sum.From != plain.From {
+			t.Fatalf("at %v, %s is %s and not %s, lacks %+v, and has %+v and %+v too many", plain.To, name, sum.Label, plain.Label, c.Gone, unexplained, c.Gaps)
+		}
+		seen["a row"] += len(plain.Readings)
+		seen["a second version"] += count(strings.Contains(part(3).Reason, "two versions"))
+	}
+	r, err := sim.Run(t.Context(), sc, sim.Options{For: 200 * time.Second, Streamed: streamed, Labelled: labelled})
+	if err != nil || r.BrokenPromises > 0 {
+		t.Fatal(r, err)
+	}
+	for _, what := range []string{"a row", "a late reading", "a second version", "a row of a shard that did not answer"} {
+		if seen[what] == 0 {
+			t.Errorf("no stream had %s", what)
+		}
+	}
+}
+
+func count(happened bool) int {
+	if happened {
+		return 1
+	}
+	return 0
 }
 
 func TestAStreamGetsWhatArrivesAfterItsWindowHasPassed(t *testing.T) {

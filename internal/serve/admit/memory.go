@@ -104,6 +104,8 @@ func (m *memory) makeRoom(p *Permit, needed int64) bool {
 
 func (m *memory) givesWay(holder, to *Permit, now time.Time) bool {
 	switch {
+	case holder.standing:
+		return false
 	case holder.account.Duty != to.account.Duty:
 		return to.account.Duty
 	case holder.account == to.account:

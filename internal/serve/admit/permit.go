@@ -42,6 +42,8 @@ type Permit struct {
 	// interrupt is set while it sends, and sending is how long it did so before.
 	interrupt func()
 	sending   time.Duration
+	// standing is set by Stand.
+	standing bool
 	// cut is set once its memory has gone to another. It can then only leave, or call AwaitMemory.
 	cut bool
 }
@@ -189,6 +191,20 @@ func (p *Permit) Hold(bytes int64) error {
 		return ErrFull
 	}
 	return p.gate.memory.hold(p, p.kept+bytes)
+}
+
+// Stand is Hold for a request that has been admitted for good, as a stream has. No other can cut it off, and it may take more
+// than is free, which keeps new ones out. It fails only if twice all the memory is taken, and it has more than the average.
+func (p *Permit) Stand(bytes int64) error {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	m, all := &p.gate.memory, p.gate.limits.Bytes
+	if p.cut || bytes-p.bytes > m.free+all && bytes*int64(len(m.holders)) >= 2*all {
+		return ErrFull
+	}
+	p.standing = true
+	m.set(p, bytes)
+	return nil
 }
 
 // HoldAnswer is Hold for an answer, which has its own limit on entries. It counts for no more than Limits.Largest,

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unique"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/platform/piecewise"
@@ -87,6 +88,14 @@ func (p *packer) answer(a *api.Answer) {
 	packList(p, &a.Latest, func(found, _ *[]byte) {
 		if b := p.bytes(*found); p.reads {
 			*found = slices.Clone(b)
+		}
+	})
+	packList(p, &a.Sheets, func(sheet, _ *unique.Handle[string]) {
+		if p.reads {
+			*sheet = unique.Make(string(p.bytes(nil)))
+		} else {
+			p.length(len(sheet.Value()))
+			p.buf = append(p.buf, sheet.Value()...)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"unique"
 
 	"pgregory.net/rapid"
 
@@ -17,6 +18,9 @@ func TestAPackedAnswerLosesNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		a, got := rapid.Make[api.Answer]().Draw(t, "answer"), rapid.Make[api.Answer]().Draw(t, "what the room held")
 		a.Readings = append(a.Readings, api.Reading{Value: float64(rapid.IntRange(-5, 2000).Draw(t, "tenths")) / 10, KM: 12.345}, api.Reading{Value: math.Copysign(0, -1)})
+		for i := range a.Sheets { // reflection cannot make these
+			a.Sheets[i] = unique.Make(rapid.String().Draw(t, "sheet"))
+		}
 		got.Watermark, got.From, got.To, got.Started, got.Heading = a.Watermark, a.From, a.To, a.Started, a.Heading
 		packed := AppendPacked(nil, &a)
 		if err := ReadPacked(packed, &got); err != nil || allOf(&got) != allOf(&a) || PackedRows(packed) != len(a.Readings) {
@@ -34,6 +38,9 @@ func allOf(a *api.Answer) string {
 	var fields []any
 	for _, field := range reflect.ValueOf(a).Elem().Fields() {
 		fields = append(fields, field.Interface())
+	}
+	for _, sheet := range a.Sheets {
+		fields = append(fields, sheet.Value())
 	}
 	text, err := json.Marshal(fields)
 	if err != nil {

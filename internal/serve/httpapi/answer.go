@@ -11,6 +11,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/ledger/sheet"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/shard/clock"
 	"example.com/levee/internal/shard/control"
@@ -61,6 +62,7 @@ func (s *Server) share(c *call, pending *control.PendingQuery, q shardQuery) (*a
 	}
 	c.header().Set(api.LabelHeader, string(a.Label.Worse(api.Label(c.header().Get(api.LabelHeader)))))
 	s.markDegraded(c, a)
+	a.Sheets = sheet.Abridge(a.Sheets, q.Held)
 	return a, nil
 }
 

@@ -1,28 +1,21 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/ledger/resume"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/admit"
 	"example.com/levee/internal/serve/export"
 )
 
-const (
-	// labelCost is about what it takes to send one reader a label.
-	labelCost = 20 * time.Microsecond
-	// mostHeldUp is how long a round may take beyond its wait for storage and for other shards.
-	mostHeldUp = 600 * time.Millisecond
-	// leastFeedBytes is about what a feed takes with an empty answer.
-	leastFeedBytes = 8 << 10
-)
+// labelCost is about what it takes to send one reader a label.
+const labelCost = 20 * time.Microsecond
 
 // keepAlive is a comment. It lets a reader tell a process that waits for storage from one that hangs.
 var keepAlive = []byte(":\n\n")
@@ -36,7 +29,8 @@ type feed struct {
 	// creator is the call that started it. Its work counts against that client's share.
 	creator    *call
 	feedChunks *feedChunks
-	woken      chan struct{}
+	// heard is signalled when the ledger has news, and wanted when a reader joins.
+	heard, wanted signal
 	// ended is closed once err is set.
 	ended chan struct{}
 	err   error
@@ -46,7 +40,9 @@ type feed struct {
 	// These fields are guarded by the lock of feeds.
 	readers int
 	joining []*reader
-	unread  query.Unread
+
+	unreadMu sync.Mutex
+	unread   query.Unread
 
 	// The remaining fields are used only by the goroutine that calls run.
 	events query.Feed
@@ -71,33 +67,21 @@ type feed struct {
 	waiting []joined
 }
 
-// round is one evaluation of the feed's query.
-type round struct {
-	query.Round
-	sources resume.Sources
-	answer  *api.Answer
-	permit  *admit.Permit
-	err     error
-}
-
-// joined is readers whose first answer must be that of a round begun since
-// they came, as promise 4 demands of any query.
-type joined struct {
-	readers []*reader
-	first   query.Round
-}
-
 func newFeed(fs *feeds, name feedName, q api.StreamQuery, resolved query.Query, creator *call, memory *admit.Permit) *feed {
 	return &feed{
-		feeds: fs, name: name, query: q, resolved: resolved, creator: creator, woken: make(chan struct{}, 1), ended: make(chan struct{}),
-		events: query.Feed{AllParts: q.AllParts}, memory: memory, feedChunks: newFeedChunks(), answers: make(chan round),
+		feeds: fs, name: name, query: q, resolved: resolved, creator: creator,
+		heard: make(signal, 1), wanted: make(signal, 1), ended: make(chan struct{}),
+		events: query.Feed{AllParts: q.AllParts, Choice: resolved.Choice(fs.server.Plan)}, memory: memory, feedChunks: newFeedChunks(), answers: make(chan round),
 		tracker: resume.Tracker{Plan: fs.server.Plan, Control: fs.server.Index}, relayed: map[int]resume.Position{},
 	}
 }
 
-func (f *feed) wake() {
+// signal has room for one, so any number that are raised before the next is taken count as one.
+type signal chan struct{}
+
+func (s signal) raise() {
 	select {
-	case f.woken <- struct{}{}:
+	case s <- struct{}{}:
 	default:
 	}
 }
@@ -107,6 +91,7 @@ func (f *feed) run() {
 	defer cancel()
 	defer f.memory.Leave()
 	err := f.serve(ctx)
+	f.feeds.borrowed.replace(f.events.Sheets(), nil)
 	f.feeds.mu.Lock()
 	f.feeds.end(f, err)
 	f.feeds.mu.Unlock()
@@ -121,12 +106,15 @@ func (f *feed) serve(ctx context.Context) (err error) {
 	if awaitsRelays() {
 		due.Reset(relayWait)
 	}
+	// News after a quiet spell is sent at once. heard is then nil until rested fires, so more gathers into one change.
+	heard, rested := f.heard, time.NewTimer(0)
+	defer rested.Stop()
 	for err == nil {
 		select {
 		case <-f.ended:
 			return nil
 		case <-due.C:
-			_, err = f.readNews()
+			err = f.readNews()
 			f.begin(ctx)
 			due.Reset(f.untilNextRound())
 		case r := <-f.answers:
@@ -137,10 +125,13 @@ func (f *feed) serve(ctx context.Context) (err error) {
 			if err = f.hearRelayed(news); f.begun.IsZero() && !awaitsRelays() {
 				due.Reset(0)
 			}
-		case <-f.woken:
-			var joining bool
-			joining, err = f.readNews()
-			if joining && !awaitsRelays() {
+		case <-heard:
+			heard, err = nil, f.readNews()
+			rested.Reset(f.feeds.newsSpacing())
+		case <-rested.C:
+			heard = f.heard
+		case <-f.wanted:
+			if f.hasJoiners() && !awaitsRelays() {
 				due.Reset(time.Until(f.begun.Add(f.joinSpacing())))
 			}
 		}
@@ -148,19 +139,42 @@ func (f *feed) serve(ctx context.Context) (err error) {
 	return err
 }
 
-// readNews passes on what this shard's ledger has learnt, and reports whether readers wait to join.
-func (f *feed) readNews() (joining bool, err error) {
+func (f *feed) hasJoiners() bool {
+	f.feeds.mu.Lock()
+	defer f.feeds.mu.Unlock()
+	return len(f.joining) > 0
+}
+
+// hear notes where some news concerns the feed. It runs under the control node's lock.
+func (f *feed) hear(now roster.Time, news []query.News) {
+	f.unreadMu.Lock()
+	defer f.unreadMu.Unlock()
+	concerned := false
+	for i := range news {
+		concerned = f.unread.Note(&f.resolved, now, news[i]) || concerned
+	}
+	if concerned {
+		f.heard.raise()
+	}
+}
+
+// readNews passes on what this shard's ledger has learnt.
+func (f *feed) readNews() error {
 	s := f.feeds.server
 	f.level = s.Node.Level()
 	now := s.Now()
-	f.feeds.mu.Lock()
+	f.unreadMu.Lock()
 	q, late := f.unread.Take(f.resolved, now)
-	joining = len(f.joining) > 0
-	f.feeds.mu.Unlock()
-	if err := f.post(f.events.HearLate(late), nil); err != nil || len(q.Subregions) == 0 {
-		return joining, err
+	f.unreadMu.Unlock()
+	return f.postNews(late, s.Node.Known(q))
+}
+
+func (f *feed) postNews(late query.Late, news api.Entries) error {
+	passed := f.events.HearLate(late)
+	if news.Len() == 0 {
+		return f.post(nil, passed)
 	}
-	return joining, f.post(f.events.Hear(s.Node.Known(q)), nil)
+	return f.post(nil, passed, f.events.Hear(news))
 }
 
 // joinSpacing is the least time between the rounds that new readers ask for. When a replica
@@ -175,169 +189,18 @@ func (f *feed) joinSpacing() time.Duration {
 	return min(longest, 10*(f.cost+time.Duration(f.readers)*labelCost))
 }
 
-// begin starts a round, unless too many are under way.
-func (f *feed) begin(ctx context.Context) {
-	f.begun = time.Now()
-	if f.begun.Sub(f.posted) >= query.AskEvery || f.rounds > 0 && f.begun.Sub(f.posted) >= query.AskEvery/2 {
-		f.showLife()
-	}
-	if f.rounds == query.MostRounds {
-		return
-	}
-	f.rounds++
-	r := round{Round: f.events.Begin(), sources: f.sources(f.level)}
-	f.feeds.mu.Lock()
-	if len(f.joining) > 0 {
-		f.waiting, f.joining = append(f.waiting, joined{f.joining, r.Round}), nil
-	}
-	f.feeds.mu.Unlock()
-	c := f.creator.within(ctx)
-	c.standing = f.labelled
-	go func() {
-		r.err = f.ask(c, &r)
-		select {
-		case f.answers <- r:
-		case <-ctx.Done():
-			r.release()
-		}
-	}()
-}
-
-// showLife sends a keepAlive, once the state machine has shown that it runs. If that is stuck, the readers move on.
-func (f *feed) showLife() {
-	f.feeds.server.Node.AwaitTurn()
-	f.publish(keepAlive, nil)
-}
-
-// ask answers the query as a request of the creator's would be answered.
-func (f *feed) ask(c *call, r *round) (err error) {
-	s := f.feeds.server
-	q, err := s.resolve(f.query.Query)
-	if err != nil {
-		return err
-	}
-	r.permit, err = s.gate.Enter(c.client)
-	if err != nil {
-		return err
-	}
-	defer r.permit.Rest()
-	c.permit = r.permit
-	q.Sliding = f.query.Last != 0
-	r.answer, err = s.answer(c, q)
-	if err != nil {
-		return err
-	}
-	query.Conclude(s.Plan, f.query.Query, r.answer)
-	return nil
-}
-
-func (r *round) release() {
-	if r.err == nil {
-		recycle(r.answer)
-	}
-	if r.permit != nil {
-		r.permit.Leave()
-	}
-}
-
-// finish tells the readers of a round's answer, and gives those that waited for it their first.
-func (f *feed) finish(r round) error {
-	defer r.release()
-	f.rounds--
-	if err := cmp.Or(r.err, f.checkFresh(r.answer)); err != nil {
-		_, refused := errors.AsType[*admit.Refusal](err)
-		// Overload only costs labels. Ending the feed would have all its readers ask for whole answers.
-		if (refused || overloadIn(err) != nil) && f.labelled {
-			f.feeds.server.refusals.last.Store(new(time.Now()))
-			return nil
-		}
-		return err
-	}
-	change, label := f.events.Confirm(r.Round, r.answer)
-	if !f.labelled {
-		change = nil // it is the whole answer, and no reader is there yet to be told
-	}
-	f.labelled = true
-	if label == nil {
-		return nil
-	}
-	if err := f.memory.Hold(leastFeedBytes + footprint(f.events.Standing())); err != nil {
-		return err
-	}
-	if label.Degraded = f.feeds.server.worthLeaving(r.answer); label.Degraded {
-		label.Doubts = f.feeds.server.streamDoubts(r.answer)
-	}
-	marked := feedLabel{Labeling: label, position: f.tracker.Confirm(r.sources, r.answer).Text(), untold: f.untold && label.Missed != nil}
-	f.untold = false
-	f.labelledFrom.Store(new(r.sources))
-	if err := f.post(change, &marked); err != nil {
-		return err
-	}
-	return f.open(r.Round, marked)
-}
-
-// checkFresh refuses an answer that was held up in this process, since a label is only as good as it is recent.
-func (f *feed) checkFresh(a *api.Answer) error {
-	s := f.feeds.server
-	if a == nil {
-		return nil
-	}
-	trip := s.peers.roundTrip()
-	longest := s.peers.patience + storageTrips*trip
-	wait, shard := s.Plan.Deadline+2*s.Node.RoundTrip(), s.shard
-	for _, p := range a.Subregions {
-		if of := s.Plan.ShardOf(p.Subregion); of != shard && of != s.shard {
-			shard, wait = of, max(wait, s.Plan.Deadline+2*trip)
-			if query.Unanswered(p) || s.peers.clients().byShard[of].slowWithin(longest) {
-				wait = max(wait, longest) // or one shard's trouble would cost every label
-			}
+// post publishes some changes and then a label. Any of them may be nil.
+func (f *feed) post(label *feedLabel, changes ...*api.Change) (err error) {
+	var text []byte
+	for _, c := range changes {
+		if c != nil && err == nil {
+			text, err = export.Event(text, api.Event{Change: c})
 		}
 	}
-	if s.Now().Sub(query.Instant(a.To)) > wait+mostHeldUp {
-		return admit.ErrBusy
-	}
-	return nil
-}
-
-func (f *feed) open(confirmed query.Round, label feedLabel) error {
-	if len(f.waiting) == 0 || f.waiting[0].first > confirmed {
-		return nil
-	}
-	f.events.Joined()
-	o, err := f.newOpening(label)
-	for ; err == nil && len(f.waiting) > 0 && f.waiting[0].first <= confirmed; f.waiting = f.waiting[1:] {
-		for _, r := range f.waiting[0].readers {
-			r.opening <- o
-		}
-	}
-	return err
-}
-
-func (f *feed) newOpening(label feedLabel) (o *opening, err error) {
-	s, a := f.feeds.server, f.events.Standing()
-	label.at = 0
-	o = &opening{from: max(a.From, a.Started-1), started: a.Started - 1, missed: map[string][]owed{},
-		label: &feedChunk{label: &label, made: f.posted, next: f.feedChunks.tail}}
-	o.label.ready.Store(true)
-	for _, p := range a.Subregions {
-		if shard := s.Plan.ShardOf(p.Subregion); query.Unanswered(p) && !slices.Contains(o.unanswered, shard) {
-			o.unanswered = append(o.unanswered, shard)
-		}
-	}
-	if o.answer, err = encode(api.Event{Answer: a}); err == nil {
-		o.label.text, err = encode(api.Event{Label: label.Labeling})
-	}
-	return o, err
-}
-
-// post publishes a change and a label, either of which may be nil.
-func (f *feed) post(change *api.Change, label *feedLabel) error {
-	text, err := encode(api.Event{Change: change})
 	if err == nil && label != nil {
-		label.at = len(text)
-		text, err = export.Event(text, api.Event{Label: label.Labeling})
+		label.text, err = export.Event(nil, api.Event{Label: label.Labeling})
 	}
-	if err == nil && len(text) > 0 {
+	if err == nil && (len(text) > 0 || label != nil) {
 		f.publish(text, label)
 	}
 	return err
@@ -346,14 +209,4 @@ func (f *feed) post(change *api.Change, label *feedLabel) error {
 func (f *feed) publish(text []byte, label *feedLabel) {
 	f.posted = time.Now()
 	f.feedChunks.add(text, label, f.posted)
-}
-
-// encode returns the text of the events that are not empty.
-func encode(events ...api.Event) (text []byte, err error) {
-	for _, e := range events {
-		if err == nil && e != (api.Event{}) {
-			text, err = export.Event(text, e)
-		}
-	}
-	return text, err
 }

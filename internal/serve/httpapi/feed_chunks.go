@@ -17,13 +17,21 @@ type feedChunk struct {
 	// ready is set once the rest is. next is nil if the feed has ended.
 	ready atomic.Bool
 	text  []byte
-	// label is set if the text ends with one, which still lacks its id.
+	// label is set if one follows the text.
 	label *feedLabel
 	made  time.Time
 	next  *feedChunk
 }
 
 func (p *feedChunk) isReady() bool { return p != nil && p.ready.Load() }
+
+// bytes returns the most that a reader is usually sent of it.
+func (p *feedChunk) bytes() int {
+	if p.label == nil {
+		return len(p.text)
+	}
+	return len(p.text) + len(p.label.text) + resume.LongestID
+}
 
 // feedChunks is a linked list to which one feed appends, and which each reader follows at its
 // own pace. Chunks that the slowest reader has passed are garbage.
@@ -71,7 +79,7 @@ func (ps *feedChunks) await(p *feedChunk) {
 }
 
 // deliver writes every chunk from p on, until the feed ends, the token is
-// revoked, or the reader has gone or fallen behind. It never leaves one out.
+// revoked, or the reader has gone or fallen behind. It leaves out nothing but stale labels.
 func (ps *feedChunks) deliver(conn outlet, p *feedChunk, to *place, allowed func() bool) {
 	for p != nil {
 		ps.await(p)
@@ -97,19 +105,25 @@ func writeReady(conn outlet, p *feedChunk, to *place) (_ *feedChunk, err error) 
 	room := gathered.Get().(*[16 << 10]byte)
 	defer gathered.Put(room)
 	text := room[:0]
-	fits := func(p *feedChunk) bool {
-		if p.label != nil {
-			return len(text)+len(p.text)+resume.LongestID <= len(room)
+	fits := func(more int) bool { return len(text)+more <= len(room) }
+	// add writes at once what does not fit. So a label after a long change is looked at only once that has gone.
+	add := func(more []byte) (err error) {
+		if fits(len(more)) {
+			text = append(text, more...)
+			return nil
 		}
-		return len(text)+len(p.text) <= len(room)
+		if len(text) > 0 {
+			_, err = conn.Write(text)
+		}
+		if text = room[:0]; err == nil {
+			_, err = conn.Write(more)
+		}
+		return err
 	}
-	for first := true; err == nil && (first || p.isReady() && fits(p)); first, p = false, p.next {
-		if fits(p) {
-			text = append(text, to.shared(p)...)
-		} else if _, err = conn.Write(to.shared(p)); err != nil {
-			return nil, err
+	for first := true; err == nil && (first || p.isReady() && fits(p.bytes())); first, p = false, p.next {
+		if err = add(p.text); err == nil && p.label != nil {
+			err = to.sendLabel(p.label, add)
 		}
-		text, err = to.appendOwn(text, p)
 	}
 	if err == nil && len(text) > 0 {
 		_, err = conn.Write(text)

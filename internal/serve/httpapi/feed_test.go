@@ -36,6 +36,9 @@ func (f *idleFeed) told() (names string) {
 				names += strings.TrimSpace(strings.TrimPrefix(line, "event: "))
 			}
 		}
+		if f.unread.label != nil {
+			names += api.LabelEvent
+		}
 		names += "|"
 	}
 	return names
@@ -106,13 +109,12 @@ func onlyOverloadLeavesAFeedRunning(t *testing.T, w *world) {
 
 	// A change that cannot be told ends the feed, or its label would stand for rows that nobody has.
 	f, a := newIdleFeed(s, standing(0, 0)), w.answerNow()
+	f.events.Confirm(f.events.Begin(), w.answerNow())
 	f.labelled, a.Gaps = true, []api.Gap{{Value: new(math.NaN())}}
 	if err := f.finish(round{Round: f.events.Begin(), answer: a}); err == nil || f.told() != "" {
 		t.Errorf("a change is left out: %v", err)
 	}
-	r := &reader{opening: make(chan *opening, 1)}
-	f.waiting = []joined{{readers: []*reader{r}}}
-	if f.open(1, feedLabel{Labeling: new(api.Labeling)}) == nil || len(r.opening) > 0 {
+	if new(writes).given(f.newOpening(feedLabel{}, time.Now()), callWith(t.Context(), plenty)) {
 		t.Error("a reader is given half an answer")
 	}
 	f = newIdleFeed(s, standing(0, 0))
@@ -120,6 +122,11 @@ func onlyOverloadLeavesAFeedRunning(t *testing.T, w *world) {
 	if err := f.finish(round{Round: f.events.Begin(), answer: w.answerNow()}); !errors.Is(err, admit.ErrFull) {
 		t.Errorf("without memory: %v", err)
 	}
+}
+
+// given reports whether a reader is sent any of an opening's answer, or is not told that it has failed.
+func (w *writes) given(o *opening, c *call) bool {
+	return o.writeAnswer(c, w, time.Now().Add(time.Minute)) == nil || len(w.sizes) > 0
 }
 
 func roundsKeepTheirPace(t *testing.T, w *world) {
@@ -145,7 +152,7 @@ func roundsKeepTheirPace(t *testing.T, w *world) {
 		f.feeds.mu.Lock()
 		f.joining = make([]*reader, joining)
 		f.feeds.mu.Unlock()
-		f.wake()
+		f.wanted.raise()
 		const soon = 10 * time.Millisecond
 		time.Sleep(soon)
 		f.feeds.mu.Lock()
@@ -167,7 +174,7 @@ func newsIsPostedBetweenRounds(t *testing.T, w *world) {
 	q.Above = nil
 	f := newIdleFeed(w.servers[0], q)
 	alone := &feeds{bySubregion: map[int][]*feed{0: {f.feed}}}
-	if alone.hear(0, []query.News{{Kind: roster.Moisture}}); len(f.woken) > 0 {
+	if alone.hear(0, []query.News{{Kind: roster.Moisture}}); len(f.heard) > 0 {
 		t.Error("news of another kind wakes it")
 	}
 	f.events.Confirm(f.events.Begin(), w.answerNow())
@@ -181,8 +188,10 @@ func newsIsPostedBetweenRounds(t *testing.T, w *world) {
 	f.feeds.mu.Unlock()
 	(&world{TB: t}).eventually("a reading is posted", func() bool {
 		select {
-		case <-f.woken:
-			must(f.readNews())
+		case <-f.heard:
+			if err := f.readNews(); err != nil {
+				t.Fatal(err)
+			}
 		default:
 		}
 		return f.told() == "change|"
@@ -211,7 +220,7 @@ func aFeedLivesAsLongAsItsReaders(t *testing.T, w *world) {
 	fs.mu.Lock()
 	fs.byQuery[idle.name] = idle.feed
 	fs.mu.Unlock()
-	if must(fs.join(c, standing(3, 3))).leave(); len(idle.woken) == 0 {
+	if must(fs.join(c, standing(3, 3))).leave(); len(idle.wanted) == 0 {
 		t.Error("a new reader does not wake its feed")
 	}
 }
@@ -259,7 +268,7 @@ func TestALabelSaysThatAnotherReplicaMayKnowBetter(t *testing.T) {
 	f := newFeed(w.servers[0].feeds, feedName{}, api.StreamQuery{}, query.Query{}, nil, callWith(t.Context(), plenty).permit)
 	first, a := f.feedChunks.tail, w.answerNow()
 	a.Label = api.Unavailable
-	if err := f.finish(round{Round: f.events.Begin(), answer: a}); err != nil || !strings.Contains(string(first.text), `"degraded":true`) {
-		t.Errorf("it posted %s, %v", first.text, err)
+	if err := f.finish(round{Round: f.events.Begin(), answer: a}); err != nil || !strings.Contains(string(first.label.text), `"degraded":true`) {
+		t.Errorf("it posted %+v, %v", first.label, err)
 	}
 }

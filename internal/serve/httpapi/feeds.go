@@ -5,10 +5,12 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/ledger/sheet"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/admit"
 )
@@ -16,10 +18,12 @@ import (
 const (
 	// mostFeeds bounds the different queries. One client may ask half of them.
 	mostFeeds = 8192
-	// feedBytes is what all feeds together may keep of their answers.
-	feedBytes = 128 << 20
-	// mostRoundCost keeps one feed to about a fifth of a core.
+	// mostRoundCost keeps one feed to about a fifth of a core at each of its shards.
 	mostRoundCost = 100 * time.Millisecond
+	// A feed that has sent news gathers more for spacingPerFeed for each feed of the process, within these bounds. A flood has
+	// hundreds of batches a second, and to write each by itself would cost several times as much as its rows.
+	leastSpacing, mostSpacing = 25 * time.Millisecond, 150 * time.Millisecond
+	spacingPerFeed            = 50 * time.Microsecond
 )
 
 // feeds has one feed for each standing query that anyone is reading. Readers
@@ -28,6 +32,11 @@ type feeds struct {
 	server *Server
 	// gate shares out the feeds' memory, and resent that for what readers missed in a break.
 	gate, resent *admit.Gate
+	borrowed     borrowedSheets
+	// trips is of the round trips to storage.
+	trips recentLeast
+	// running is the length of byQuery, for those who do not hold the lock.
+	running atomic.Int64
 
 	mu      sync.Mutex
 	byQuery map[feedName]*feed
@@ -48,6 +57,7 @@ func newFeeds(s *Server, mostStreams int) *feeds {
 	limits.Seats, limits.Bytes = mostFeeds, feedBytes
 	fs := &feeds{server: s, gate: admit.New(limits), byQuery: map[feedName]*feed{}, bySubregion: map[int][]*feed{},
 		places: streamSeats{limit: mostStreams, byClient: map[admit.Client]int{}}}
+	fs.borrowed = borrowedSheets{owned: s.Plan.Owned(s.Index), feeds: map[sheet.Sheet]int{}}
 	limits.Bytes = resentBytes
 	fs.resent = admit.New(limits)
 	s.Node.Listen(func(news []query.News) { fs.hear(s.Now(), news) })
@@ -60,7 +70,7 @@ func (fs *feeds) join(c *call, q api.StreamQuery) (*reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	if fs.server.costOf(&resolved) > mostRoundCost {
+	if fs.costsTooMuch(resolved) {
 		return nil, problem(http.StatusBadRequest, "a stream's query is asked twice a second, and this one is too large for that: ask for a shorter window or fewer subregions")
 	}
 	place, err := fs.server.newPlace(q)
@@ -85,8 +95,21 @@ func (fs *feeds) join(c *call, q api.StreamQuery) (*reader, error) {
 	r := &reader{feed: f, client: c.client, place: place, opening: make(chan *opening, 1)}
 	f.readers++
 	f.joining = append(f.joining, r)
-	f.wake()
+	f.wanted.raise()
 	return r, nil
+}
+
+// costsTooMuch reports whether a round would be too much work for one of its shards. How many those are does not count.
+func (fs *feeds) costsTooMuch(q query.Query) bool {
+	return slices.ContainsFunc(query.Split(fs.server.Plan, q.Subregions), func(share query.ShardSplit) bool {
+		q.Subregions = share.Subregions
+		return fs.server.costOf(&q) > mostRoundCost
+	})
+}
+
+// newsSpacing returns how long a feed that has just sent news waits before it sends more.
+func (fs *feeds) newsSpacing() time.Duration {
+	return min(mostSpacing, max(leastSpacing, spacingPerFeed*time.Duration(fs.running.Load())))
 }
 
 func (fs *feeds) start(c *call, name feedName, q api.StreamQuery, resolved query.Query) (*feed, error) {
@@ -99,6 +122,7 @@ func (fs *feeds) start(c *call, name feedName, q api.StreamQuery, resolved query
 	}
 	f := newFeed(fs, name, q, resolved, c.detached(), memory)
 	fs.byQuery[name] = f
+	fs.running.Add(1)
 	for _, s := range resolved.Subregions {
 		fs.bySubregion[s] = append(fs.bySubregion[s], f)
 	}
@@ -126,6 +150,7 @@ func (fs *feeds) end(f *feed, why error) {
 		return
 	}
 	delete(fs.byQuery, f.name)
+	fs.running.Add(-1)
 	for _, s := range f.resolved.Subregions {
 		fs.bySubregion[s] = slices.DeleteFunc(fs.bySubregion[s], func(o *feed) bool { return o == f })
 	}
@@ -148,12 +173,15 @@ func (fs *feeds) close() {
 func (fs *feeds) hear(now roster.Time, news []query.News) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	for _, n := range news {
-		for _, f := range fs.bySubregion[n.Subregion] {
-			if f.unread.Note(&f.resolved, now, n) {
-				f.wake()
-			}
+	for len(news) > 0 {
+		s, n := news[0].Subregion, 1
+		for n < len(news) && news[n].Subregion == s {
+			n++
 		}
+		for _, f := range fs.bySubregion[s] {
+			f.hear(now, news[:n])
+		}
+		news = news[n:]
 	}
 }
 
@@ -163,8 +191,4 @@ func (fs *feeds) streams() int {
 	return fs.places.taken
 }
 
-func (fs *feeds) queries() int {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	return len(fs.byQuery)
-}
+func (fs *feeds) queries() int { return int(fs.running.Load()) }

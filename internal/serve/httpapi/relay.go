@@ -92,10 +92,7 @@ func (f *feed) hearRelayed(news relayedNews) error {
 		f.relayed[news.shard] = *news.position
 	}
 	f.untold = f.untold || news.untold
-	if err := f.post(f.events.HearLate(news.late), nil); err != nil || news.Len() == 0 {
-		return err
-	}
-	return f.post(f.events.Hear(news.Entries), nil)
+	return f.postNews(news.late, news.Entries)
 }
 
 // sources returns how far the feed has been told its news, given a level from before it last read the ledger's.

@@ -8,6 +8,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/ledger/resume"
+	"example.com/levee/internal/serve/export"
 )
 
 const (
@@ -146,7 +147,7 @@ func (f *feed) keep(m *missedShare, e api.Entries) {
 	add := func(late api.Entries) {
 		if err == nil {
 			var text []byte
-			text, err = encode(api.Event{Change: &api.Change{Late: &late}})
+			text, err = export.Event(nil, api.Event{Change: &api.Change{Late: &late}})
 			m.pieces = append(m.pieces, text)
 		}
 	}

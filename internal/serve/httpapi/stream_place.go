@@ -19,8 +19,10 @@ const (
 // feedLabel is the label with which a chunk ends.
 type feedLabel struct {
 	*api.Labeling
-	// at is where its text begins.
-	at int
+	// text is the event, without its id.
+	text []byte
+	// stale, unless it is zero, is when it may no longer be written.
+	stale time.Time
 	// position is the half of its id that all readers share.
 	position string
 	// untold says that Missed goes back to each reader's own first window.
@@ -126,43 +128,34 @@ func (p *place) writeOwed(conn outlet, more func(written int) bool) error {
 	return nil
 }
 
-// shares reports whether the reader's label is the feed's, but for its id.
-func (p *place) shares(l *feedLabel) bool { return len(p.owed) == 0 && p.missed == nil && !l.untold }
-
-// shared returns as much of a chunk's text as the reader shares. appendOwn gives the rest.
-func (p *place) shared(c *feedChunk) []byte {
-	switch {
-	case c.label == nil:
-		return c.text
-	case p.shares(c.label):
-		return unended(c.text)
+// sendLabel passes on the reader's text of a label, with the id after the data, so that no reader has that without the label.
+// If the label is stale, it keeps only what that says is missed, for the next.
+func (p *place) sendLabel(shared *feedLabel, send func([]byte) error) error {
+	text, position, end := shared.text, shared.position, p.idEnd
+	if shared.untold {
+		p.missAll(shared.Missed.Subregions, shared.Missed.To)
 	}
-	return c.text[:c.label.at]
-}
-
-// appendOwn puts the id after the data, so that no reader has it without the label.
-func (p *place) appendOwn(text []byte, c *feedChunk) ([]byte, error) {
-	if c.label == nil {
-		return text, nil
+	if !shared.stale.IsZero() && time.Now().After(shared.stale) {
+		p.missed = p.missed.Join(shared.Missed)
+		return nil
 	}
-	position, end := c.label.position, p.idEnd
-	if !p.shares(c.label) {
-		l := *c.label.Labeling
-		if c.label.untold {
-			p.missAll(l.Missed.Subregions, l.Missed.To)
-		}
+	if len(p.owed) > 0 || p.missed != nil {
+		l := *shared.Labeling
 		l.Missed, l.Resuming, p.missed = l.Missed.Join(p.missed), len(p.owed) > 0, nil
-		whole, err := export.Event(text, api.Event{Label: &l})
-		if err != nil {
-			return nil, err
+		var err error
+		if text, err = export.Event(nil, api.Event{Label: &l}); err != nil {
+			return err
 		}
-		if text = unended(whole); l.Resuming {
+		if l.Resuming {
 			again := *p.came
 			again.Tries = min(again.Tries, mostTries) + 1
 			position, end = again.String(), "\n\n"
 		}
 	}
-	return append(append(append(text, "id: "...), position...), end...), nil
+	if err := send(unended(text)); err != nil {
+		return err
+	}
+	return send(slices.Concat([]byte("id: "), []byte(position), []byte(end)))
 }
 
 // unended returns events without the empty line that ends the last.

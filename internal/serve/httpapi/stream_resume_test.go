@@ -14,6 +14,7 @@ import (
 	"example.com/levee/internal/ledger/resume"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/export"
 )
 
 // resumed is what a connection brought, up to its first label that was not resuming.
@@ -180,12 +181,12 @@ func TestALabelKeepsTheOldIDUntilAllThatWasMissedIsSentOrNamed(t *testing.T) {
 	came := resume.ID{Position: resume.Position{At: 5}}
 	share := &missedShare{found: make(chan struct{}), pieces: [][]byte{nil}, span: &api.Missed{Subregions: []int{1}, From: 1, To: 2}}
 	p := place{came: &came, owed: []owed{{missedShare: share}}, idEnd: "reader\n\n"}
-	chunk := &feedChunk{label: &feedLabel{Labeling: new(api.Labeling), position: "new."}}
+	shared := &feedLabel{Labeling: new(api.Labeling), position: "new."}
 	label := func() string {
 		if err := p.writeOwed(nil, nil); err != nil {
 			t.Fatal(err)
 		}
-		return string(must(p.appendOwn(nil, chunk)))
+		return p.textOf(shared)
 	}
 	again := came
 	again.Tries++
@@ -195,6 +196,31 @@ func TestALabelKeepsTheOldIDUntilAllThatWasMissedIsSentOrNamed(t *testing.T) {
 	close(share.found) // too late to be written
 	if text := label(); !strings.Contains(text, `"missed":{"subregions":[1]`) || !strings.HasSuffix(text, "}}\nid: new.reader\n\n") {
 		t.Errorf("afterwards: %s", text)
+	}
+}
+
+// textOf returns what a reader is sent of a label.
+func (p *place) textOf(l *feedLabel) (text string) {
+	err := p.sendLabel(l, func(more []byte) error {
+		text += string(more)
+		return nil
+	})
+	return must(text, err)
+}
+
+func TestAStaleLabelIsLeftOutAndTheNextSaysWhatThatMissed(t *testing.T) {
+	t.Parallel()
+	p, missed := place{idEnd: "reader\n\n"}, &api.Missed{Subregions: []int{1}, From: 1, To: 2}
+	label := func(l *api.Labeling, life time.Duration) *feedLabel {
+		return &feedLabel{Labeling: l, text: must(export.Event(nil, api.Event{Label: l})), stale: time.Now().Add(life)}
+	}
+	if text := p.textOf(label(&api.Labeling{Missed: missed}, -time.Millisecond)); text != "" {
+		t.Errorf("a stale label is sent: %s", text)
+	}
+	for _, tells := range []bool{true, false} {
+		if text := p.textOf(label(new(api.Labeling), time.Hour)); !strings.HasPrefix(text, "event: label") || strings.Contains(text, `"missed":{"subregions":[1]`) != tells {
+			t.Errorf("a fresh one is sent as %s", text)
+		}
 	}
 }
 

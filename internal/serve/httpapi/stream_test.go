@@ -179,7 +179,8 @@ func TestAStreamThatCannotBeIsRefused(t *testing.T) {
 func TestAnAnswerThatWasHeldUpGivesNoLabel(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
-	f := &feed{feeds: w.servers[0].feeds, feedChunks: newFeedChunks(), labelled: true}
+	f := newIdleFeed(w.servers[0], standing(0, 0))
+	f.labelled = true
 	first := f.feedChunks.tail
 	old := &api.Answer{Label: api.Complete, To: w.now().Add(-time.Minute).Stamp(), Subregions: []api.Part{{Label: api.Complete}}}
 	if err := f.finish(round{Round: f.events.Begin(), answer: old}); err != nil || first.isReady() {

@@ -46,6 +46,7 @@ func (s *Server) dateBatch(queries []batched, offers []splitCall[[]roster.Time])
 
 // partOf returns what one shard is asked of a query, at the moment when it is sent.
 func (s *Server) partOf(q query.Query, subregions []int) query.Query {
+	q.Held = q.Held.Within(subregions[0], subregions[len(subregions)-1])
 	if q.Subregions, q.Sliding = subregions, false; !s.ownsAll(subregions) {
 		q.Sent = s.Now()
 	}
@@ -61,7 +62,7 @@ func (s *Server) watermarkFor(c *call, q *query.Query) roster.Time {
 	watermark := query.Instant(s.Now().Stamp()) // another shard's clock may be a little ahead
 	for _, sh := range shardWatermark.across(s, c, q.Subregions, watermarkPatience, func(subregions []int) query.Query {
 		part := *q
-		part.Subregions = subregions
+		part.Subregions, part.Held = subregions, nil
 		return part
 	}) {
 		if sh.err != nil {

@@ -173,7 +173,7 @@ func (t *PendingQuery) AppendPart(i int, a *api.Answer, shared *excerpt.List, be
 
 // AppendParts is AppendPart for one or more, from the i-th on. It returns the next.
 func (t *PendingQuery) AppendParts(i int, a *api.Answer, shared *excerpt.List, between func() error) (next int, _ error) {
-	if t.query.CountUpTo == 0 && !t.mayNeedLedger(i) {
+	if t.query.CountUpTo == 0 && !t.query.Sheets && !t.mayNeedLedger(i) {
 		if added := t.node.ledger.AppendRecent(a, shared, &t.query, t.query.Subregions[i:], func(n int, s *ledger.Standing) { *s = t.assessed(i + n) }); added > 0 {
 			return i + added, between()
 		}

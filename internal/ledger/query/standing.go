@@ -1,0 +1,126 @@
+package query
+
+import (
+	"iter"
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/ledger/sheet"
+)
+
+// standing is what a stream's events add up to. Its rows are those of the cursor, and the few that are listed in
+// Readings: news that no round has had yet, and sealed history.
+//
+// Invariant: no row is both listed and the cursor's, and the lists are in order.
+type standing struct {
+	api.Answer
+	cursor sheet.Cursor
+}
+
+// standingOf takes a round's answer, and keeps only its Sheets.
+func standingOf(a *api.Answer, choice *sheet.Choice) (s standing) {
+	_ = s.Apply(api.Event{Answer: a}) // an answer always fits
+	s.Sheets, s.cursor = nil, sheet.Cursor{Choice: choice, Sheets: a.Sheets, From: a.From, To: a.To}
+	// News stretches the window, but the answer has accounted for no slot beyond its own.
+	s.Watermark = min(s.Watermark, s.To)
+	return s
+}
+
+// changeFor is api.Answer.ChangeFor.
+func (s *standing) changeFor(news api.Entries) api.Change {
+	var unknown api.Entries
+	for _, r := range news.Readings {
+		if !s.cursor.AnyAt(r.Subregion, r.Sensor, r.Time, func(known api.Reading) bool { return known == r }) {
+			unknown.Readings = append(unknown.Readings, r)
+		}
+	}
+	for _, p := range news.Pending {
+		if !s.cursor.AnyAt(p.Subregion, p.Sensor, p.Time, func(known api.Reading) bool { return p.Band.Holds(known.Value) }) {
+			unknown.Pending = append(unknown.Pending, p)
+		}
+	}
+	return s.ChangeFor(unknown)
+}
+
+// add puts in the entries newer than after that it lacks, and stretches its window to hold them. It returns the change, or nil.
+func (s *standing) add(e api.Entries, after api.Time) *api.Change {
+	c := s.changeFor(e)
+	c.Readings = slices.DeleteFunc(c.Readings, func(r api.Reading) bool { return r.Time <= after })
+	// At or before the watermark a missing reading is a gap, which only an answer can explain.
+	c.Pending = slices.DeleteFunc(c.Pending, func(p api.Pending) bool { return p.Time <= max(after, s.Watermark) })
+	for _, r := range c.Readings {
+		s.To = max(s.To, r.Time)
+	}
+	for _, p := range c.Pending {
+		s.To = max(s.To, p.Time)
+	}
+	_ = s.Apply(api.Event{Change: &c}) // it was made to fit
+	return unlessEmpty(c)
+}
+
+// keepUnanswered takes over the rows of the shards that did not answer, for as long as they are in the window. They are
+// still authentic, and a shard that misses one round would otherwise cost every reader all its rows twice.
+func (s *standing) keepUnanswered(before *standing) {
+	if !slices.ContainsFunc(s.Subregions, Unanswered) {
+		return
+	}
+	var sheets []sheet.Sheet
+	unanswered := map[int]bool{}
+	for _, p := range s.Subregions {
+		if unanswered[p.Subregion] = Unanswered(p); !Unanswered(p) {
+			sheets = append(sheets, sheet.Within(s.cursor.Sheets, p.Subregion, p.Subregion)...)
+		} else if kept := sheet.Within(before.cursor.Sheets, p.Subregion, p.Subregion); len(kept) > 0 {
+			sheets = sheet.Since(sheets, kept, s.cursor.Plan.PeriodAt(Instant(s.From)))
+		}
+	}
+	s.cursor.Sheets = sheets
+	listed := slices.DeleteFunc(slices.Clone(before.Readings), func(r api.Reading) bool { return !unanswered[r.Subregion] })
+	s.add(api.Entries{Readings: listed}, s.From)
+}
+
+// changeTo is api.Answer.ChangeTo. Its work follows the rows that differ, and the lists.
+func (s *standing) changeTo(next *standing) api.Change {
+	gone, added := s.cursor.MoveTo(&next.cursor)
+	// A row that was listed and is now the cursor's is on both sides, and so in no change.
+	before := api.Answer{Gaps: s.Gaps, Pending: s.Pending, Readings: slices.Collect(merged(slices.Values(gone), s.Readings))}
+	after := api.Answer{Gaps: next.Gaps, Pending: next.Pending, Readings: slices.Collect(merged(slices.Values(added), next.Readings))}
+	return before.ChangeTo(&after)
+}
+
+// merged yields the readings of two sorted lists in order.
+func merged(many iter.Seq[api.Reading], few []api.Reading) iter.Seq[api.Reading] {
+	return func(yield func(api.Reading) bool) {
+		few := few
+		for r := range many {
+			for ; len(few) > 0 && few[0].Compare(r) < 0; few = few[1:] {
+				if !yield(few[0]) {
+					return
+				}
+			}
+			if !yield(r) {
+				return
+			}
+		}
+		slices.Values(few)(yield)
+	}
+}
+
+// Snapshot is what a stream's events added up to at one moment. It never changes, and shares the rows of its sheets.
+type Snapshot struct {
+	// Head is the answer, with only its listed rows.
+	Head   *api.Answer
+	cursor sheet.Cursor
+}
+
+// Rows yields all the answer's rows in order.
+func (s *Snapshot) Rows() iter.Seq[api.Reading] { return merged(s.cursor.All, s.Head.Readings) }
+
+// MostRows returns a number of rows that the answer does not exceed.
+func (s *Snapshot) MostRows() int { return s.cursor.Most() + len(s.Head.Readings) }
+
+// Answer returns the whole answer, with a copy of every row.
+func (s *Snapshot) Answer() *api.Answer {
+	a := *s.Head
+	a.Readings = slices.AppendSeq([]api.Reading{}, s.Rows())
+	return &a
+}

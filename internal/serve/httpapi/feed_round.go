@@ -1,0 +1,145 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/ledger/resume"
+	"example.com/levee/internal/ledger/sheet"
+	"example.com/levee/internal/serve/admit"
+)
+
+// round is one evaluation of the feed's query. It is an ordinary query with probes of its own, but that its rows come as sheets.
+type round struct {
+	query.Round
+	sources resume.Sources
+	// held are the feed's sheets when the round began.
+	held   []sheet.Sheet
+	answer *api.Answer
+	permit *admit.Permit
+	err    error
+}
+
+// joined is readers whose first answer must be that of a round begun since
+// they came, as promise 4 demands of any query.
+type joined struct {
+	readers []*reader
+	first   query.Round
+}
+
+// begin starts a round, unless too many are under way.
+func (f *feed) begin(ctx context.Context) {
+	f.begun = time.Now()
+	if f.begun.Sub(f.posted) >= query.AskEvery || f.rounds > 0 && f.begun.Sub(f.posted) >= query.AskEvery/2 {
+		f.showLife()
+	}
+	if f.rounds == query.MostRounds {
+		return
+	}
+	f.rounds++
+	r := round{Round: f.events.Begin(), sources: f.sources(f.level), held: f.events.Sheets()}
+	f.feeds.mu.Lock()
+	if len(f.joining) > 0 {
+		f.waiting, f.joining = append(f.waiting, joined{f.joining, r.Round}), nil
+	}
+	f.feeds.mu.Unlock()
+	c := f.creator.within(ctx)
+	c.standing = f.labelled
+	go func() {
+		r.err = f.ask(c, &r)
+		select {
+		case f.answers <- r:
+		case <-ctx.Done():
+			r.release()
+		}
+	}()
+}
+
+// showLife sends a keepAlive, once the state machine has shown that it runs. If that is stuck, the readers move on.
+func (f *feed) showLife() {
+	f.feeds.server.Node.AwaitTurn()
+	f.publish(keepAlive, nil)
+}
+
+// ask answers the query as a request of the creator's would be answered.
+func (f *feed) ask(c *call, r *round) (err error) {
+	s := f.feeds.server
+	q, err := s.resolve(f.query.Query)
+	if err != nil {
+		return err
+	}
+	r.permit, err = s.gate.Enter(c.client)
+	if err != nil {
+		return err
+	}
+	defer r.permit.Rest()
+	c.permit = r.permit
+	q.Sliding, q.Sheets = f.query.Last != 0, true
+	if !s.ownsAll(q.Subregions) {
+		q.Held = sheet.MarksOf(r.held)
+	}
+	r.answer, err = s.answer(c, q)
+	if err != nil {
+		return err
+	}
+	query.Conclude(s.Plan, f.query.Query, r.answer)
+	r.answer.Sheets, err = sheet.Restore(r.answer.Sheets, r.held)
+	return err
+}
+
+func (r *round) release() {
+	if r.err == nil {
+		r.answer.Sheets = nil // the feed keeps that list
+		recycle(r.answer)
+	}
+	if r.permit != nil {
+		r.permit.Leave()
+	}
+}
+
+// finish tells the readers of a round's answer, and gives those that waited for it their first.
+func (f *feed) finish(r round) error {
+	defer r.release()
+	f.rounds--
+	s, err := f.feeds.server, r.err
+	if err == nil {
+		err = f.checkFresh(r.answer)
+	}
+	if err != nil {
+		_, refused := errors.AsType[*admit.Refusal](err)
+		// Overload only costs labels. Ending the feed would have all its readers ask for whole answers.
+		if (refused || overloadIn(err) != nil) && f.labelled {
+			s.refusals.last.Store(new(time.Now()))
+			return f.holdMemory()
+		}
+		return err
+	}
+	before := f.events.Sheets()
+	change, label := f.events.Confirm(r.Round, r.answer)
+	if label == nil {
+		return nil
+	}
+	f.feeds.borrowed.replace(before, f.events.Sheets())
+	if err := f.holdMemory(); err != nil {
+		return err
+	}
+	if !f.labelled {
+		change = nil // no reader is there yet to be told
+	}
+	f.labelled = true
+	if label.Degraded = s.worthLeaving(r.answer); label.Degraded {
+		label.Doubts = s.streamDoubts(r.answer)
+	}
+	marked := feedLabel{Labeling: label, position: f.tracker.Confirm(r.sources, r.answer).Text(), untold: f.untold && label.Missed != nil,
+		stale: s.staleAt(r.answer)}
+	f.untold = false
+	f.labelledFrom.Store(new(r.sources))
+	if err := f.post(&marked, change); err != nil {
+		return err
+	}
+	f.open(r.Round, marked, time.Now().Add(s.freshFor(r.answer)+sendingTime))
+	return nil
+}
