@@ -24,6 +24,7 @@ func BenchmarkAnswer(b *testing.B) {
 		{"example", 800, none, none},
 		{"within a band", 780, none, none},
 		{"flood", 566, none, none},
+		{"surge", 40, none, none},
 		{"dead", 800, func(s roster.Slot) bool { return s.Sensor%23 == 0 && s.Period > roster.Period(s.Sensor%17) }, none},
 		{"witnessed", 800, none, func(s roster.Slot) bool { return (int(s.Sensor)+7*int(s.Period))%163 == 0 }},
 		{"outage", 800, func(s roster.Slot) bool { return s.Period > 3 }, func(s roster.Slot) bool { return s.Sensor%10 == 0 && (int(s.Sensor/10)+int(s.Period))%4 == 0 }},
@@ -50,7 +51,7 @@ func BenchmarkAnswer(b *testing.B) {
 			}
 			now := l.plan.PeriodStart(30).Add(-7 * time.Second)
 			q := query.Query{Values: roster.Range{Min: c.above + 1, Max: roster.MaxValue}, From: now.Add(-10 * time.Minute), To: now}
-			a, shared, text := new(api.Answer), &excerpt.List{WantsText: true}, []byte(nil)
+			a, shared, text := new(api.Answer), &excerpt.List{TakesSilences: true}, []byte(nil)
 			all := api.Span(0, 199)
 			for b.Loop() {
 				q.Subregions, q.Watermark = all[r.IntN(184):][:16], now.Add(-l.plan.Lag)
@@ -59,7 +60,7 @@ func BenchmarkAnswer(b *testing.B) {
 				shared.Reset()
 				appendAll(l, a, shared, q)
 				query.ConcludeSharing(l.plan, api.Query{Kind: "moisture"}, a, shared)
-				text, _ = export.SharingFormats["json"].Append(text[:0], a, shared)
+				text, _ = export.SharingFormats["json"].Append(text[:0], a, shared, nil)
 			}
 			b.ReportMetric(float64(len(a.Gaps)+len(shared.Cuts())), "gaps")
 			b.ReportMetric(float64(len(text)), "bytes")

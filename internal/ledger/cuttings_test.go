@@ -34,7 +34,7 @@ func TestKeptCutsChangeNoAnswer(t *testing.T) {
 				}
 			}
 			query.ConcludeSharing(l.plan, api.Query{Kind: "pressure"}, a, shared)
-			text, err := export.SharingFormats["json"].Append(nil, a, shared)
+			text, err := export.SharingFormats["json"].Append(nil, a, shared, nil)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -69,7 +69,7 @@ func TestKeptCutsChangeNoAnswer(t *testing.T) {
 				if anew.Filter.IsZero() { // this one leaves out no sensor, but with it nothing is kept
 					anew.Filter.Sensors = api.SensorSet{{0, 1000}}
 				}
-				if got, want := text(moved, &excerpt.List{WantsText: r.IntN(4) > 0}), text(anew, nil); !bytes.Equal(got, want) {
+				if got, want := text(moved, &excerpt.List{TakesSilences: r.IntN(4) > 0}), text(anew, nil); !bytes.Equal(got, want) {
 					t.Fatalf("seed %d, step %d: with kept cuts\n%s\nand without\n%s", seed, step, got, want)
 				}
 			}

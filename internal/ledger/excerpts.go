@@ -16,6 +16,7 @@ import (
 // read a block of recent periods leaves an excerpt of it: every row in the bands that its range
 // touches. Later queries in those bands pick their rows from that, whatever their exact bounds
 // and windows, and read a page only to count its rows at a window's end, or for its notes.
+// In a flood most of a page's rows are wanted, so the excerpt has no copy of them, and only says where the pages are.
 //
 // Invariant: an excerpt is on a shelf only while its pages are as they were when it was made.
 // Readers add excerpts under the read lock, and the writer drops them before it changes a page.
@@ -27,16 +28,13 @@ const (
 	// shelfPlaces is how many ranges of bands a block can have excerpts for, for each kind.
 	shelfPlaces = 16
 
-	// A query of fewer periods, or one that will have more rows, makes no excerpt: the
-	// first is cheap anyway, and the second is an export that no one else is likely to want.
+	// A query of fewer periods is cheap anyway, and makes no excerpt.
 	fewestPeriods = 3
-	mostRows      = 50_000
+	// An excerpt that would have over mostRows is dense. Picking rows from its pages then takes a fraction of the time that sending them does.
+	mostRows = 256
 
-	// Beyond largeExcerptBytes only small excerpts are made, or keep their text, so that
-	// large answers cannot slow the usual ones. Beyond allExcerptBytes none are.
-	largeExcerptBytes = 40 << 20
-	allExcerptBytes   = 48 << 20
-	smallExcerptRows  = 128
+	// No excerpt is made once they take allExcerptBytes.
+	allExcerptBytes = 48 << 20
 )
 
 // shelf holds the excerpts of one block.
@@ -61,7 +59,10 @@ type blockExcerpt struct {
 	// notes counts those of all the pages, and places has their positions once a query has needed any.
 	notes  int
 	places atomic.Pointer[notePlaces]
-	excerpt.Excerpt
+	// Run has the rows whose values are in range, unless the excerpt is dense. The block began at beganMillis.
+	excerpt.Run
+	dense       bool
+	beganMillis int64
 
 	// before[i] counts all the rows in the first i pages.
 	before [blockPeriods + 1]int32
@@ -77,15 +78,7 @@ func (e *blockExcerpt) bytes() int64 {
 		return 0
 	}
 	const emptyBytes = 800
-	if e.KeepsText.Load() {
-		return emptyBytes + int64(len(e.Rows))*(excerpt.RowBytes+excerpt.TextBytes)
-	}
 	return emptyBytes + int64(len(e.Rows))*excerpt.RowBytes
-}
-
-func (l *Ledger) hasRoomFor(rows int) bool {
-	taken := l.excerptBytes.Load()
-	return taken <= largeExcerptBytes || taken <= allExcerptBytes && rows <= smallExcerptRows
 }
 
 // shelve puts an excerpt in its place. The caller holds the read lock.
@@ -94,17 +87,6 @@ func (l *Ledger) shelve(sh *shelf, place int, e *blockExcerpt) {
 	defer sh.mu.Unlock()
 	sh.filled = true
 	l.excerptBytes.Add(e.bytes() - sh.places[place].Swap(e).bytes())
-}
-
-// keepText lets an excerpt keep its text, if it is still in its place. The caller holds the read lock.
-func (l *Ledger) keepText(sh *shelf, place int, e *blockExcerpt) {
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	if sh.places[place].Load() == e {
-		before := e.bytes()
-		e.KeepsText.Store(true)
-		l.excerptBytes.Add(e.bytes() - before)
-	}
 }
 
 func (l *Ledger) shelfOf(s int, period roster.Period) *shelf {
@@ -248,9 +230,6 @@ func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
 			}
 			t.ledger.shelve(sh, wanted.place, e)
 		}
-		if t.shared != nil && t.shared.WantsText && !e.KeepsText.Load() && t.ledger.hasRoomFor(len(e.Rows)) {
-			t.ledger.keepText(sh, wanted.place, e)
-		}
 		if wanted.tallied {
 			t.matches.Add(e.tally)
 		}
@@ -260,23 +239,15 @@ func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
 	return next
 }
 
-// isExport reports whether the answer has over mostRows, or will have, given so many more in this part. Normal
-// values are spread along the levee, so the first parts tell. Their excerpts would take the room of a flood's.
-func (t *partBuilder) isExport(more int) bool {
-	rows := len(t.answer.Readings) + t.shared.Most()
-	return rows > mostRows ||
-		(rows+more)*len(t.Subregions) > mostRows*(len(t.answer.Subregions)+1) && t.Values.Overlaps(t.ledger.plan.Scales[t.Kind].Normal)
-}
-
 // makeExcerpt returns nil if one would not be worth its time or memory.
 func (t *partBuilder) makeExcerpt(first, last roster.Period, values roster.Range) *blockExcerpt {
 	l := t.ledger
-	if !l.hasRoomFor(0) || t.isExport(0) ||
+	if l.excerptBytes.Load() > allExcerptBytes ||
 		l.plan.PeriodAt(t.To)-l.plan.PeriodAt(t.From)+1 < fewestPeriods || first+blockPeriods <= l.firstRecent(t.Watermark) {
 		return nil
 	}
 	e, s := &blockExcerpt{first: first, last: last, values: values}, t.part.Subregion
-	e.Subregion, e.Began, e.KM = s, api.Time(l.plan.PeriodStart(first).Millis()), l.subregion(s).km
+	e.Places, e.beganMillis = l.subregion(s).places, l.plan.PeriodStart(first).Millis()
 	found := t.found[:0]
 	for i := range e.pages {
 		p := &emptyPage
@@ -287,18 +258,18 @@ func (t *partBuilder) makeExcerpt(first, last roster.Period, values roster.Range
 		if len(p.Notes)+len(p.Conflicts) > 0 {
 			e.noted, e.notes = append(e.noted, uint8(i)), e.notes+len(p.Notes)
 		}
-		since := int64(i) * l.plan.Period.Milliseconds()
+		startMillis := e.beganMillis + int64(i)*l.plan.Period.Milliseconds()
 		if values == noValues {
-			e.tally.Add(matchesOf(e.rows[i], int64(e.Began)+since, roster.AllValues))
+			e.tally.Add(matchesOf(e.rows[i], startMillis, roster.AllValues))
 		}
-		for r := range matching(e.rows[i], values) {
-			found = append(found, excerpt.Row{Millis: int32(since + r.key().millis()), Sensor: int32(r.key().sensor()), Value: r.value(), X: r.x()})
-		}
-		if !l.hasRoomFor(len(found)) || t.isExport(len(found)) {
-			return nil
+		if len(found) <= mostRows {
+			found = slices.Grow(found, len(e.rows[i]))
+			found = found[:len(found)+copyMatching(found[len(found):cap(found)], e.rows[i], startMillis, values)]
 		}
 	}
-	e.Rows, t.found = slices.Clone(found), found
+	if t.found, e.dense = found, len(found) > mostRows; !e.dense {
+		e.Rows = slices.Clone(found)
+	}
 	return e
 }
 
@@ -311,16 +282,10 @@ func (t *partBuilder) readExcerpt(e *blockExcerpt, periods run) {
 	if span.from.millis < span.accounted.millis {
 		t.part.Delivered += t.rowsUpTo(e, span.accounted) - t.rowsUpTo(e, span.from)
 	}
-	chosen := excerpt.Selection{Excerpt: &e.Excerpt, First: e.upTo(span.from), End: e.upTo(span.to), Values: t.Values}
-	if t.Values == e.values {
-		chosen.Values = roster.AllValues // so that no row need be looked at
-	}
-	switch {
-	case chosen.First >= chosen.End:
-	case t.shared == nil:
-		t.answer.Readings = chosen.AppendReadings(t.answer.Readings)
-	default:
-		t.shared.Add(chosen)
+	if e.dense {
+		t.appendDense(e, span)
+	} else if first, end := e.upTo(span.from), e.upTo(span.to); first < end {
+		t.appendRun(excerpt.Run{Places: e.Places, Rows: e.Rows[first:end]})
 	}
 	if len(e.noted) == 0 {
 		return
@@ -331,6 +296,30 @@ func (t *partBuilder) readExcerpt(e *blockExcerpt, periods run) {
 			t.readNotes(e.pages[i], e.rows[i], plan.PeriodStart(period), kept)
 		}
 		kept = kept[len(e.pages[i].Notes):]
+	}
+}
+
+// appendDense appends the wanted rows of a span from the block's pages.
+func (t *partBuilder) appendDense(e *blockExcerpt, span *blockSpan) {
+	first, end := t.rowsUpTo(e, span.from), t.rowsUpTo(e, span.to)
+	for i := span.from.pages; i < blockPeriods && int(e.before[i]) < end; i++ {
+		rs, before := e.rows[i], int(e.before[i])
+		if from, to := max(0, first-before), min(len(rs), end-before); from < to {
+			t.appendRows(rs[from:to], e.beganMillis+int64(i)*t.ledger.plan.Period.Milliseconds())
+		}
+	}
+}
+
+// appendRun appends those of an excerpt's rows whose values are wanted.
+func (t *partBuilder) appendRun(run excerpt.Run) {
+	if t.shared != nil {
+		t.shared.Add(run, t.Values)
+		return
+	}
+	for _, r := range run.Rows {
+		if t.Values.Contains(r.Value) {
+			t.answer.Readings = append(t.answer.Readings, run.Reading(r))
+		}
 	}
 }
 
@@ -362,13 +351,13 @@ func (t *partBuilder) rowsUpTo(e *blockExcerpt, m mark) int {
 }
 
 // upTo counts the excerpt's rows that were taken at or before a mark.
-func (e *blockExcerpt) upTo(m mark) int32 {
-	rs := e.Rows
+func (e *blockExcerpt) upTo(m mark) int {
+	rs, at := e.Rows, api.Time(e.beganMillis+int64(m.millis))
 	switch {
 	case m.millis < 0 || len(rs) == 0:
 		return 0
-	case m.pages == blockPeriods || rs[len(rs)-1].Millis <= m.millis:
-		return int32(len(rs))
+	case m.pages == blockPeriods || rs[len(rs)-1].Time <= at:
+		return len(rs)
 	}
-	return int32(sort.Search(len(rs), func(i int) bool { return rs[i].Millis > m.millis }))
+	return sort.Search(len(rs), func(i int) bool { return rs[i].Time > at })
 }

@@ -87,11 +87,11 @@ func TestExcerptsChangeNoAnswer(t *testing.T) {
 		}
 		s := r.IntN(2)
 		var with, without api.Answer
-		shared := excerpt.List{WantsText: r.IntN(2) == 0}
+		shared := excerpt.List{TakesSilences: r.IntN(2) == 0}
 		for range 2 { // rows of both sorts must stay in order from one part to the next
 			_ = l.AppendLongPart(&with, &shared, q, s, Standing{Facts: availability.Sound()}, func() error { return nil })
 		}
-		sharing += min(1, shared.Most())
+		sharing += min(1, shared.Len())
 		shared.MoveAllTo(&with)
 		q.Filter = everyone
 		for range 2 {
@@ -180,21 +180,25 @@ func BenchmarkOverviewOfAnHour(b *testing.B) {
 	}
 }
 
-func TestLargeExcerptsLeaveRoomForSmallOnes(t *testing.T) {
+func TestExcerptsKeepToTheirRoom(t *testing.T) {
 	l := filled(t, rand.New(rand.NewPCG(1, 2)), 2, 200, blockPeriods, 0)
-	end := l.plan.PeriodStart(blockPeriods)
+	end := l.plan.PeriodStart(blockPeriods) - 1
 	for _, c := range []struct {
-		taken  int64
-		above  roster.Value
-		shares bool
-	}{{allExcerptBytes + 1, 750, false}, {largeExcerptBytes + 1, 0, false}, {largeExcerptBytes + 1, 750, true}, {0, 0, true}} {
+		taken       int64
+		above       roster.Value
+		least, most int64
+	}{
+		{taken: allExcerptBytes + 1, above: 750},
+		{above: 750, least: 50 * excerpt.RowBytes, most: 1000 + mostRows*excerpt.RowBytes},
+		{above: 0, least: 1, most: 1000}, // it is dense, so it has no rows
+	} {
 		l.excerptBytes.Store(c.taken)
 		var a api.Answer
 		var shared excerpt.List
 		q := query.Query{Values: roster.Range{Min: c.above + 1, Max: roster.MaxValue}, To: end, Watermark: end}
 		_ = l.AppendLongPart(&a, &shared, q, 0, Standing{}, func() error { return nil })
-		if (shared.Most() > 0) != c.shares || (len(a.Readings) > 0) == c.shares {
-			t.Errorf("%+v: %d rows shared and %d copied", c, shared.Most(), len(a.Readings))
+		if more := l.excerptBytes.Load() - c.taken; more < c.least || more > c.most || shared.Len() == 0 || len(a.Readings) > 0 {
+			t.Errorf("%+v: %d bytes of excerpts, %d rows on the list and %d in the answer", c, more, shared.Len(), len(a.Readings))
 		}
 	}
 }
@@ -211,14 +215,10 @@ func TestNoExcerptHidesAReadingFromAConcurrentQuery(t *testing.T) {
 			q := query.Query{Kind: roster.Pressure, Values: roster.Range{Min: roster.Value(801 + reader), Max: roster.MaxValue}, From: -1, To: end, Watermark: end}
 			for due := 0; due < sensors/2*periods; asked.Add(1) {
 				due = int(entered.Load())
-				a, shared := new(api.Answer), &excerpt.List{WantsText: true}
+				a, shared := new(api.Answer), &excerpt.List{TakesSilences: true}
 				_ = l.AppendLongPart(a, shared, q, 0, Standing{}, func() error { return nil })
-				var text []byte
-				for _, s := range shared.Selections() {
-					text = s.AppendText(text, func(buf []byte, _ api.Reading) []byte { return append(buf, '.') })
-				}
-				if part := a.Subregions[0]; len(text) < due || part.Delivered != len(text) {
-					t.Errorf("%d rows and %+v, after %d were entered", len(text), part, due)
+				if part := a.Subregions[0]; shared.Len() < due || part.Delivered != shared.Len() {
+					t.Errorf("%d rows and %+v, after %d were entered", shared.Len(), part, due)
 				}
 				runtime.Gosched()
 			}
@@ -282,18 +282,5 @@ func TestALongWindowListsEachGapOnce(t *testing.T) {
 func TestARangeWithNoValueMatchesNoRow(t *testing.T) {
 	for r := range matching(rows{rowOf(0, 0, 0), rowOf(0, 0, 5), rowOf(0, 0, 20)}, roster.Range{Min: 9, Max: 1}) {
 		t.Errorf("it matches %v", r.value())
-	}
-}
-
-func TestAnExportLeavesTheRoomForExcerptsToOthers(t *testing.T) {
-	l := filled(t, rand.New(rand.NewPCG(1, 2)), 40, 200, blockPeriods, 0)
-	end := l.plan.PeriodStart(blockPeriods) - 1
-	taken := func(subregions int) int64 {
-		q := query.Query{Subregions: api.Span(0, subregions-1), Values: roster.AllValues, To: end, Watermark: end}
-		appendAll(l, q.EmptyAnswer(), &excerpt.List{WantsText: true}, q)
-		return l.excerptBytes.Load()
-	}
-	if wide, narrow := taken(40), taken(16); wide != 0 || narrow == 0 {
-		t.Errorf("every row of 40 subregions left %d bytes of excerpts, and of 16 %d", wide, narrow)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/arrivals"
+	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
@@ -98,8 +99,9 @@ type subregionState struct {
 	unweighed roster.Period
 	// shelves is a ring, indexed by block modulo its length.
 	shelves *[shelvedBlocks]shelf
-	// km has Plan.KM for each X.
-	km *[256]float64
+	// km has Plan.KM for each X. It lies in places.
+	km     *[256]float64
+	places *excerpt.Places
 	saved
 	expired expiredReadings
 	// index has an entry for each home sensor, by kind. It is derived from Tracks and orders,
@@ -179,7 +181,8 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 	for s := range l.paged.All {
 		sub := l.subregion(s)
 		sub.pages, sub.shelves = map[roster.Period]*page{}, new([shelvedBlocks]shelf)
-		sub.km = new([256]float64)
+		sub.places = &excerpt.Places{Subregion: s}
+		sub.km = &sub.places.KM
 		for x := range sub.km {
 			sub.km[x] = plan.KM(s, uint8(x))
 		}

@@ -162,7 +162,7 @@ func TestALateReadingIsNotBothARowAndASilentGapNextDoor(t *testing.T) {
 		"after a backup":          {10, 10, lost, api.Unavailable},
 		"one of two after backup": {10, 11, lost, api.GapsExplained},
 	} {
-		for _, shared := range []*excerpt.List{nil, {WantsText: true}} {
+		for _, shared := range []*excerpt.List{nil, {TakesSilences: true}} {
 			l, standing := threeSubregions(t), Standing{Facts: tc.facts}
 			answer := func(shared *excerpt.List, between func()) *api.Answer {
 				q := query.Query{Kind: l.plan.Kind(0), Values: roster.AllValues, Subregions: []int{0, 1}, Filter: query.Filter{Sensors: api.SensorSet{{}}},

@@ -296,13 +296,37 @@ func (t *partBuilder) appendRows(rs rows, startMillis int64) {
 	if t.matches != nil {
 		rs = t.countRows(rs, startMillis)
 	}
-	t.shared.MoveTo(t.answer)
+	sub := t.ledger.subregion(t.part.Subregion)
+	if t.shared != nil {
+		t.shared.Take(sub.places, copyMatching(t.shared.Room(len(rs)), rs, startMillis, t.Values))
+		return
+	}
 	readings, s := t.answer.Readings, t.part.Subregion
-	km := t.ledger.subregion(s).km
 	for r := range matching(rs, t.Values) {
-		readings = append(readings, r.reading(s, startMillis, km))
+		readings = append(readings, r.reading(s, startMillis, sub.km))
 	}
 	t.answer.Readings = readings
+}
+
+// copyMatching copies the rows whose values are in range, and counts them. There must be room for all. It takes no branch on a value: see filter.
+//
+//go:noinline
+func copyMatching(room []excerpt.Row, rs rows, startMillis int64, values roster.Range) (copied int) {
+	if values.Min > values.Max {
+		return 0
+	}
+	low, width := uint16(values.Min), uint16(values.Max-values.Min)
+	for _, r := range rs {
+		room[copied] = r.listed(startMillis)
+		if uint16(r)-low <= width {
+			copied++
+		}
+	}
+	return copied
+}
+
+func (r row) listed(startMillis int64) excerpt.Row {
+	return excerpt.Row{Time: api.Time(startMillis + r.key().millis()), Sensor: int32(r.key().sensor()), Value: r.value(), X: r.x()}
 }
 
 func (r row) reading(s int, startMillis int64, km *[256]float64) api.Reading {

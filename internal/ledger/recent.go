@@ -41,7 +41,8 @@ func (l *Ledger) AppendRecent(a *api.Answer, shared *excerpt.List, q *query.Quer
 	return added
 }
 
-// entries counts those that take time. Shared rows do not.
+// entries counts them by the time that they take. A row of the list takes little.
 func (t *partBuilder) entries() int {
-	return len(t.answer.Readings) + len(t.answer.Gaps) + len(t.answer.Pending) + len(t.shared.Cuts())
+	const listedPerEntry = 8
+	return len(t.answer.Readings) + len(t.answer.Gaps) + len(t.answer.Pending) + len(t.shared.Cuts()) + t.shared.Len()/listedPerEntry
 }

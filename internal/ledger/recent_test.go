@@ -62,7 +62,7 @@ func TestPartsThatAreReadTogetherAreAsEachAlone(t *testing.T) {
 			from, to := instant(), instant()
 			q := query.Query{Kind: roster.Kind(r.IntN(2)), Values: roster.Range{Min: roster.Value(500 + r.IntN(200)), Max: roster.MaxValue},
 				Subregions: api.Span(0, subregions-1), From: min(from, to), To: max(from, to), Watermark: max(instant(), instant()), AllGaps: r.IntN(4) == 0}
-			got, want, shared := q.EmptyAnswer(), q.EmptyAnswer(), &excerpt.List{WantsText: r.IntN(2) == 0}
+			got, want, shared := q.EmptyAnswer(), q.EmptyAnswer(), &excerpt.List{TakesSilences: r.IntN(2) == 0}
 			if r.IntN(4) == 0 {
 				shared = nil
 			}

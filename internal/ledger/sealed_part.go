@@ -24,7 +24,10 @@ func (t *partBuilder) readAhead(periods run) {
 	for i := range p.queue {
 		rows += len(p.queue[i].found)
 	}
-	if all := t.answer.Readings; cap(all)-len(all) < min(rows, 2*chunkEntries) { // now, since moving a long answer would hold up the writer
+	// The room is made now, since moving a long answer under the lock would hold up the writer.
+	if all := t.answer.Readings; t.shared != nil {
+		t.shared.Room(min(rows, 2*chunkEntries))
+	} else if cap(all)-len(all) < min(rows, 2*chunkEntries) {
 		t.answer.Readings = slices.Grow(all, max(len(all), min(rows, 2*chunkEntries)))
 	}
 	// A histogram has no times, so the last interval that has a match is read after all.
@@ -106,7 +109,6 @@ func (t *partBuilder) read(f *fetched, packed segment.Packed, s *scratch) (err e
 // readSealed does what readPage would for the periods from the first on, for as long as they have been read ahead. It returns the period after those.
 func (t *partBuilder) readSealed(first roster.Period) (next roster.Period) {
 	plan, s := t.ledger.plan, t.part.Subregion
-	km, period := t.ledger.subregion(s).km, plan.Period.Milliseconds()
 	next = first
 	for intervals, entries := 0, 0; intervals < chunkIntervals && entries < chunkEntries; intervals++ {
 		f := t.ahead.take(next)
@@ -116,12 +118,7 @@ func (t *partBuilder) readSealed(first roster.Period) (next roster.Period) {
 		if t.part.Delivered += f.delivered; t.matches != nil {
 			t.matches.Add(f.matches)
 		}
-		t.shared.MoveTo(t.answer)
-		readings, began := t.answer.Readings, plan.PeriodStart(f.First).Millis()
-		for _, r := range f.found {
-			readings = append(readings, r.reading(s, began+int64(r.offset)*period, km))
-		}
-		t.answer.Readings = readings
+		t.appendFound(f.found, plan.PeriodStart(f.First).Millis())
 		for n := range f.notes.each(plan, f.First) {
 			if next <= n.period && n.period <= f.periods.Last {
 				if t.ledger.whollySealed(f.Interval) { // or a page may have a nearer reading
@@ -133,4 +130,22 @@ func (t *partBuilder) readSealed(first roster.Period) (next roster.Period) {
 		next, entries, f.found = f.periods.Last+1, entries+len(f.found)+len(f.notes), nil
 	}
 	return next
+}
+
+// appendFound appends the rows of an interval that began at a time.
+func (t *partBuilder) appendFound(found []datedRow, beganMillis int64) {
+	sub, period := t.ledger.subregion(t.part.Subregion), t.ledger.plan.Period.Milliseconds()
+	if t.shared != nil {
+		room := t.shared.Room(len(found))
+		for i, r := range found {
+			room[i] = r.listed(beganMillis + int64(r.offset)*period)
+		}
+		t.shared.Take(sub.places, len(found))
+		return
+	}
+	readings := t.answer.Readings
+	for _, r := range found {
+		readings = append(readings, r.reading(t.part.Subregion, beganMillis+int64(r.offset)*period, sub.km))
+	}
+	t.answer.Readings = readings
 }

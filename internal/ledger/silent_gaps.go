@@ -74,7 +74,7 @@ func (t *partBuilder) listSilences(firstGap int) {
 	switch {
 	case t.viewed != nil && len(t.viewed.listed.Runs) > 0:
 		source, cuts := t.cutView(t.ledger.slotWindow(t.viewedFrom, t.viewedTo))
-		if t.shared != nil && t.shared.WantsText {
+		if t.shared != nil && t.shared.TakesSilences {
 			t.place(t.shared.AddSilences(source, cuts), firstGap)
 		} else {
 			t.cuts = append(t.cuts[:0], cuts...) // since others may have the same

@@ -65,7 +65,7 @@ func TestSharedSilencesChangeNoAnswer(t *testing.T) {
 			if q.Watermark = max(instant(), q.To.Add(-time.Minute)); r.IntN(5) == 0 {
 				q.Filter.Sensors = api.SensorSet{{3, 11}}
 			}
-			with, without, shared := q.EmptyAnswer(), q.EmptyAnswer(), &excerpt.List{WantsText: true}
+			with, without, shared := q.EmptyAnswer(), q.EmptyAnswer(), &excerpt.List{TakesSilences: true}
 			want := []api.Gap{}
 			for s := range 3 {
 				_ = l.AppendLongPart(with, shared, q, s, Standing{Facts: availability.Sound()}, func() error { return nil })
@@ -77,7 +77,7 @@ func TestSharedSilencesChangeNoAnswer(t *testing.T) {
 			}
 			query.ConcludeSharing(l.plan, api.Query{}, with, shared)
 			query.Conclude(l.plan, api.Query{}, without)
-			got, err := export.SharingFormats["json"].Append(nil, with, shared)
+			got, err := export.SharingFormats["json"].Append(nil, with, shared, nil)
 			if text, _ := json.Marshal(without); err != nil || string(got) != string(text)+"\n" {
 				t.Fatalf("seed %d, step %d: got\n%s (%v), not\n%s", seed, step, got, err, text)
 			}

@@ -146,7 +146,7 @@ type keptKM = atomic.Pointer[float64]
 var nowhere = new(float64)
 
 func (t *partBuilder) keptPlaces(e *blockExcerpt) []keptKM {
-	p, epoch, changes := e.places.Load(), t.ledger.mu.epoch, t.ledger.viewsOf(e.Subregion, t.Kind).changes
+	p, epoch, changes := e.places.Load(), t.ledger.mu.epoch, t.ledger.viewsOf(t.part.Subregion, t.Kind).changes
 	if p == nil || p.epoch != epoch || p.changes != changes {
 		p = &notePlaces{epoch, changes, make([]keptKM, e.notes)}
 		e.places.Store(p)

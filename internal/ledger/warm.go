@@ -45,7 +45,7 @@ func (l *Ledger) warm(q *query.Query, subregions []int) {
 		}
 	}
 	for _, e := range excerpts {
-		sum += int(e.first) + len(e.Rows) + e.Subregion + int(e.before[blockPeriods])
+		sum += int(e.first) + len(e.Rows) + int(e.beganMillis) + int(e.before[blockPeriods])
 	}
 	for _, end := range [...]roster.Time{q.From, min(q.To, q.Watermark)} {
 		period := l.plan.PeriodAt(end)
@@ -60,7 +60,7 @@ func (l *Ledger) warm(q *query.Query, subregions []int) {
 	}
 	for _, e := range excerpts {
 		if n := len(e.Rows); n > 0 {
-			sum += int(e.Rows[n/2].Millis + e.Rows[n-1].Millis)
+			sum += int(e.Rows[n/2].Time + e.Rows[n-1].Time)
 		}
 	}
 	runtime.KeepAlive(sum)

@@ -24,18 +24,13 @@ func TestWarmingChangesNoAnswer(t *testing.T) {
 	for range 1000 {
 		q := query.Query{Kind: roster.Kind(r.IntN(2)), Values: roster.Range{Min: roster.Value(r.IntN(900)), Max: 800}, From: instant(), To: instant(), Watermark: min(end, instant())}
 		var answers [2]api.Answer
-		var texts [2][]byte
 		for i := range answers {
-			shared := excerpt.List{WantsText: true}
+			shared := excerpt.List{TakesSilences: true}
 			_ = l.AppendLongPart(&answers[i], &shared, q, 0, Standing{}, func() error { return nil })
-			shared.Warm()
-			for _, s := range shared.Selections() {
-				texts[i] = s.AppendText(texts[i], func(buf []byte, r api.Reading) []byte { return append(buf, byte(r.Sensor)) })
-			}
 			shared.MoveAllTo(&answers[i])
 			l.warm(&q, []int{0, 1})
 		}
-		if !reflect.DeepEqual(answers[0], answers[1]) || !reflect.DeepEqual(texts[0], texts[1]) {
+		if !reflect.DeepEqual(answers[0], answers[1]) {
 			t.Fatalf("%+v has another answer once it is warm", q)
 		}
 	}

@@ -1,119 +1,46 @@
-// Package excerpt lets answers share rows. The ledger makes an excerpt once for
-// each state of some pages, and an answer lists the selections from it that it needs.
-// The rows' text is made once too, by the first answer that asks for it. Silences are shared likewise.
+// Package excerpt holds an answer's rows and silences in a compact form, from the ledger's lock until they are written out.
+//
+// The rows are the answer's own copy, so no later change to the ledger can reach them, and a slow reader
+// keeps nothing of the ledger's in memory. Their text is not kept, since writing it takes no longer
+// than fetching it would. See journal/flooded-answers.md. Silences, and their text, are shared among answers.
 package excerpt
 
 import (
+	"iter"
 	"math/bits"
-	"runtime"
+	"slices"
 	"sync"
-	"sync/atomic"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
 )
 
-// About what a row of an excerpt keeps in memory, and its text if that is kept.
-const RowBytes, TextBytes = 12, 94
+// RowBytes is the memory of a Row.
+const RowBytes = 16
 
-// Excerpt is some readings of one subregion, in order of time. Its exported fields never
-// change, but for KeepsText.
-type Excerpt struct {
-	Rows []Row
-	// KeepsText is set once there is memory for the rows' text.
-	KeepsText atomic.Bool
-	written   sync.Once
-	// hasText is set once written has run.
-	hasText atomic.Bool
-	// Row i is text[ends[i]:ends[i+1]].
-	text []byte
-	ends []int32
-
-	Subregion int
-	Began     api.Time
-	// KM has the position of each X.
-	KM *[256]float64
-}
-
-// Row is a reading, in a third of the memory of an api.Reading.
+// Row is a reading of a subregion that is known from elsewhere.
 type Row struct {
-	// Millis is the time since Began.
-	Millis, Sensor int32
-	Value          roster.Value
-	X              uint8
+	Time   api.Time
+	Sensor int32
+	Value  roster.Value
+	X      uint8
 }
 
-// Reading returns one of the excerpt's rows in full.
-func (e *Excerpt) Reading(r Row) api.Reading {
-	return api.Reading{Sensor: int(r.Sensor), Subregion: e.Subregion, Time: e.Began + api.Time(r.Millis), Value: r.Value.Float(), KM: e.KM[r.X]}
-}
-
-// Selection is those of an excerpt's rows from First up to End whose values are in range.
-type Selection struct {
-	*Excerpt
-	First, End int32
-	Values     roster.Range
-}
-
-// AppendReadings appends the selected rows.
-func (s Selection) AppendReadings(readings []api.Reading) []api.Reading {
-	for _, r := range s.Rows[s.First:s.End] {
-		if s.Values.Contains(r.Value) {
-			readings = append(readings, s.Reading(r))
-		}
-	}
-	return readings
-}
-
-// AppendText appends what write would for each selected row. All callers must give the same function.
-func (s Selection) AppendText(buf []byte, write func([]byte, api.Reading) []byte) []byte {
-	if !s.KeepsText.Load() {
-		for _, r := range s.Rows[s.First:s.End] {
-			if s.Values.Contains(r.Value) {
-				buf = write(buf, s.Reading(r))
-			}
-		}
-		return buf
-	}
-	s.written.Do(func() {
-		s.text, s.ends = make([]byte, 0, (TextBytes-4)*len(s.Rows)), make([]int32, len(s.Rows)+1)
-		for i, r := range s.Rows {
-			s.text = write(s.text, s.Reading(r))
-			s.ends[i+1] = int32(len(s.text))
-		}
-		s.hasText.Store(true)
-	})
-	if s.Values == roster.AllValues {
-		return append(buf, s.text[s.ends[s.First]:s.ends[s.End]]...)
-	}
-	for first := s.First; first < s.End; first += 64 {
-		ends := s.ends[first:]
-		for wanted := inRange(s.Rows[first:min(first+64, s.End)], s.Values); wanted != 0; {
-			past := wanted + wanted&-wanted // carries through the lowest run of ones
-			buf = append(buf, s.text[ends[bits.TrailingZeros64(wanted)]:ends[bits.TrailingZeros64(past)]]...)
-			wanted &= past
-		}
-	}
-	return buf
-}
-
-// inRange has a bit for each of up to 64 rows. It takes no branch on a value, which would often be mispredicted.
-func inRange(rows []Row, values roster.Range) (wanted uint64) {
-	low, high := int64(values.Min), int64(values.Max)
-	for i := range rows {
-		v := int64(rows[i].Value)
-		wanted |= uint64(^((v - low) | (high - v))) >> 63 << (i & 63)
-	}
-	return wanted
+// Run is some rows of one subregion, in order of time.
+type Run struct {
+	*Places
+	Rows []Row
 }
 
 // List is the rows of an answer that follow its own Readings, and the silences among its own Gaps. A nil *List is empty.
 type List struct {
-	// WantsText says that AppendText will be called. Only then does the list take silences.
-	WantsText  bool
-	selections []Selection
-	// most counts the rows of the selections, in range or not, and kept all those of their excerpts.
-	most, kept int
+	// TakesSilences says that the answer's format can write silences from the list. Otherwise they go among its Gaps.
+	TakesSilences bool
+
+	// rows lies in room, which is from rooms. Both are nil until there is a row.
+	rows []Row
+	room *[]Row
+	runs []runEnd
 
 	cuts     []Cut
 	silences []cutSilences
@@ -121,77 +48,117 @@ type List struct {
 	keptBytes int
 }
 
-// Add appends a selection.
-func (l *List) Add(s Selection) {
-	l.selections, l.most, l.kept = append(l.selections, s), l.most+int(s.End-s.First), l.kept+len(s.Rows)
+// runEnd has a List's rows up to end, from where the one before it ends.
+type runEnd struct {
+	places *Places
+	end    int
 }
 
-// Warm loads the beginnings of the selections' text in short loops, so that their misses of the processor's cache overlap.
-func (l *List) Warm() {
-	const line, most = 64, 1024 // beyond that, the processor reads ahead by itself
-	if !l.WantsText {
+// rooms pools empty slices by the power of two that is their capacity.
+var rooms [bits.UintSize]sync.Pool
+
+// leastRoom takes the rows of a usual answer.
+const leastRoom = 512
+
+// Room returns space for so many rows after the list's last. Take makes some of them part of it.
+func (l *List) Room(rows int) []Row {
+	if needed := len(l.rows) + rows; needed > cap(l.rows) {
+		power := bits.Len(uint(max(needed, leastRoom) - 1))
+		room, _ := rooms[power].Get().(*[]Row)
+		if room == nil {
+			room = new(make([]Row, 0, 1<<power))
+		}
+		moved := append(*room, l.rows...)
+		l.giveBackRoom()
+		l.rows, l.room = moved, room
+	}
+	return l.rows[len(l.rows):][:rows]
+}
+
+func (l *List) giveBackRoom() {
+	if l.room != nil {
+		rooms[bits.Len(uint(cap(*l.room)-1))].Put(l.room)
+	}
+	l.rows, l.room = nil, nil
+}
+
+// Take appends the first rows of what Room has just returned.
+func (l *List) Take(of *Places, rows int) {
+	if rows == 0 {
 		return
 	}
-	sum := 0
-	for _, s := range l.selections {
-		if s.hasText.Load() {
-			sum += int(s.ends[s.First] + s.ends[s.End])
+	l.rows = l.rows[:len(l.rows)+rows]
+	if last := len(l.runs) - 1; last >= 0 && l.runs[last].places == of {
+		l.runs[last].end = len(l.rows)
+	} else {
+		l.runs = append(l.runs, runEnd{of, len(l.rows)})
+	}
+}
+
+// Add appends those of a run's rows whose values are in a range, which must not be empty.
+func (l *List) Add(r Run, values roster.Range) {
+	room, kept := l.Room(len(r.Rows)), 0
+	// One unsigned comparison tests both bounds, and the loop takes no branch on it.
+	low, width := uint16(values.Min), uint16(values.Max-values.Min)
+	for i := range r.Rows {
+		room[kept] = r.Rows[i]
+		if uint16(r.Rows[i].Value)-low <= width {
+			kept++
 		}
 	}
-	for _, s := range l.selections {
-		if s.hasText.Load() {
-			text := s.text[s.ends[s.First]:s.ends[s.End]]
-			for i := 0; i < min(len(text), most); i += line {
-				sum += int(text[i])
+	l.Take(r.Places, kept)
+}
+
+// Runs yields the rows in order. No run is empty.
+func (l *List) Runs() iter.Seq[Run] {
+	return func(yield func(Run) bool) {
+		for i, first := 0, 0; l != nil && i < len(l.runs); i++ {
+			r := l.runs[i]
+			if !yield(Run{r.places, l.rows[first:r.end]}) {
+				return
 			}
+			first = r.end
 		}
 	}
-	runtime.KeepAlive(sum)
 }
 
-// Selections returns them in order.
-func (l *List) Selections() []Selection {
-	if l == nil {
-		return nil
-	}
-	return l.selections
-}
-
-// Most returns a number of rows that the list does not exceed.
-func (l *List) Most() int {
+// Len returns the number of rows.
+func (l *List) Len() int {
 	if l == nil {
 		return 0
 	}
-	return l.most
+	return len(l.rows)
 }
 
-// Bytes returns the memory that the list could keep if the ledger dropped all its excerpts and views.
+// Bytes returns the memory that the list would keep if the ledger dropped all its views.
 func (l *List) Bytes() int64 {
 	if l == nil {
 		return 0
 	}
-	return int64(l.kept)*(RowBytes+TextBytes) + int64(l.keptBytes) + int64(len(l.cuts))*cutBytes
+	return int64(cap(l.rows))*RowBytes + int64(l.keptBytes) + int64(len(l.cuts))*cutBytes
 }
 
 // MoveTo appends the rows to an answer's own, and takes them off the list.
 func (l *List) MoveTo(a *api.Answer) {
-	if l.Most() == 0 {
+	if l.Len() == 0 {
 		return
 	}
-	for _, s := range l.selections {
-		a.Readings = s.AppendReadings(a.Readings)
+	a.Readings = slices.Grow(a.Readings, len(l.rows))
+	for run := range l.Runs() {
+		for _, r := range run.Rows {
+			a.Readings = append(a.Readings, run.Reading(r))
+		}
 	}
 	l.dropRows()
 }
 
-// Reset empties the list, and lets go of its excerpts.
+// Reset empties the list, and lets go of all that it shares with others.
 func (l *List) Reset() {
 	l.dropRows()
-	clear(l.silences)
-	l.cuts, l.silences, l.keptBytes = l.cuts[:0], l.silences[:0], 0
+	l.dropSilences()
 }
 
 func (l *List) dropRows() {
-	clear(l.selections)
-	l.selections, l.most, l.kept = l.selections[:0], 0, 0
+	l.giveBackRoom()
+	l.runs = l.runs[:0]
 }

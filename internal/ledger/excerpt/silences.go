@@ -156,9 +156,15 @@ func (l *List) Silences() iter.Seq2[Source, []Cut] {
 	}
 }
 
-// MoveAllTo is MoveTo for the gaps too. The answer must have no part half made.
+// MoveAllTo is MoveTo and MoveSilencesTo.
 func (l *List) MoveAllTo(a *api.Answer) {
-	if l.MoveTo(a); len(l.Cuts()) == 0 {
+	l.MoveTo(a)
+	l.MoveSilencesTo(a)
+}
+
+// MoveSilencesTo puts the list's gaps among an answer's own, and takes them off the list. The answer must have no part half made.
+func (l *List) MoveSilencesTo(a *api.Answer) {
+	if len(l.Cuts()) == 0 {
 		return
 	}
 	own := len(a.Gaps)
@@ -170,5 +176,10 @@ func (l *List) MoveAllTo(a *api.Answer) {
 		}
 		own = s.merge(a.Gaps[:own+s.end], own, l.cuts[first:s.end])
 	}
-	l.Reset()
+	l.dropSilences()
+}
+
+func (l *List) dropSilences() {
+	clear(l.silences)
+	l.cuts, l.silences, l.keptBytes = l.cuts[:0], l.silences[:0], 0
 }

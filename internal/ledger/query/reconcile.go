@@ -29,7 +29,7 @@ func reconcile(period api.Time, a *api.Answer, shared *excerpt.List) {
 		!slices.ContainsFunc(shared.Cuts(), func(c excerpt.Cut) bool { return overlaps(delivered, int(c.Sensor), c.From, c.To) }) {
 		return
 	}
-	shared.MoveAllTo(a)
+	shared.MoveSilencesTo(a)
 	gaps, ended := make([]api.Gap, 0, len(a.Gaps)), map[int]int{}
 	for _, g := range a.Gaps {
 		for g.Band == nil && g.From <= g.To && overlaps(delivered, g.Sensor, g.From, g.To) {

@@ -90,8 +90,8 @@ func writeArrow(out *pieces, a *api.Answer) ([]byte, error) {
 	defer tables.Put(t)
 	t.addHead(a, labels)
 	t.addReadings(a.Readings, labels)
-	for _, s := range out.shared.Selections() {
-		t.addSelection(s, labelCode(labels[s.Subregion]))
+	for run := range out.shared.Runs() {
+		t.addRun(run, labelCode(labels[run.Subregion]))
 	}
 	t.end(a)
 	t.stream, t.out = nil, nil
@@ -221,30 +221,16 @@ func (t *table) addReadings(rows []api.Reading, partLabels map[int]api.Label) {
 	}
 }
 
-func (t *table) addSelection(s excerpt.Selection, label int8) {
-	for rows := s.Rows[s.First:s.End]; len(rows) > 0 && t.err == nil; {
+func (t *table) addRun(run excerpt.Run, label int8) {
+	for rows := run.Rows; len(rows) > 0 && t.err == nil; {
 		some := rows[:min(len(rows), batchRows-t.rows)]
-		t.finishReadings(t.selectRows(&s, some), s.Subregion, label)
+		for i := range some {
+			r, at := &some[i], uint(t.rows+i)%batchRows // which only tells the compiler that it is in bounds
+			t.sensor[at], t.time[at], t.value[at], t.km[at] = r.Sensor, int64(r.Time), r.Value.Float(), run.KM[r.X]
+		}
+		t.finishReadings(len(some), run.Subregion, label)
 		rows = rows[len(some):]
 	}
-}
-
-// selectRows writes every row and advances only past one in range, which compiles to no
-// branch. In a flood a branch would often be mispredicted. It returns how many are in range.
-//
-//go:noinline
-func (t *table) selectRows(s *excerpt.Selection, rows []excerpt.Row) int {
-	// One unsigned comparison tests both bounds.
-	low, width := uint16(s.Values.Min), uint16(s.Values.Max-s.Values.Min)
-	began, km, i := int64(s.Began), s.KM, uint(t.rows)
-	for _, r := range rows {
-		at := i % batchRows
-		t.sensor[at], t.time[at], t.value[at], t.km[at] = r.Sensor, began+int64(r.Millis), r.Value.Float(), km[r.X]
-		if uint16(r.Value)-low <= width {
-			i++
-		}
-	}
-	return int(i) - t.rows
 }
 
 // finishReadings fills the cells that the next n rows have in common.

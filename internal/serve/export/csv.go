@@ -59,14 +59,23 @@ var header = record{"record", "label", "subregion", "sensor", "time", "value", "
 // Every line carries its subregion's label, which therefore survives sorting
 // and filtering. The last line is "end": a file without it was cut off.
 func CSV(buf []byte, a *api.Answer, flush Flush) ([]byte, error) {
-	out, labels := &pieces{buf: buf, flush: flush}, partLabels(a)
+	return writeCSV(&pieces{buf: buf, flush: flush}, a)
+}
+
+func writeCSV(out *pieces, a *api.Answer) ([]byte, error) {
+	labels := partLabels(a)
 	writeCSVHead(out, a)
 	for rows := range slices.Chunk(a.Readings, 64) {
 		if out.pass() {
 			out.buf = appendLines(out.buf, rows, labels)
 		}
 	}
-	writeCSVEnd(out, a, len(a.Readings))
+	var words rowWords
+	for run := range out.shared.Runs() {
+		words.setCSV(run.Subregion, labels[run.Subregion])
+		out.addRun(run, &words, func(buf []byte, r api.Reading) []byte { return appendLines(buf, []api.Reading{r}, labels) })
+	}
+	writeCSVEnd(out, a, len(a.Readings)+out.shared.Len())
 	return out.buf, out.err
 }
 

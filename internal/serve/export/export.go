@@ -26,27 +26,31 @@ var Formats = map[string]Format{"json": JSON, "csv": CSV, "arrow": Arrow}
 // ContentTypes has the media type of each Format.
 var ContentTypes = map[string]string{"json": "application/json", "csv": "text/csv; charset=utf-8", "arrow": "application/vnd.apache.arrow.stream"}
 
-// A SharingFormat appends the whole text of an answer whose rows are a.Readings and then those of shared.
+// A SharingFormat is a Format for an answer whose rows are a.Readings and then those of a list.
 type SharingFormat struct {
-	Append func(buf []byte, a *api.Answer, shared *excerpt.List) ([]byte, error)
+	write func(*pieces, *api.Answer) ([]byte, error)
+	// TakesSilences says that the list may have some of the gaps too.
+	TakesSilences bool
 	// rowBytes is rather more than a usual row takes.
 	rowBytes int
 }
 
-// SharingFormats has the Formats that can take their rows from excerpts.
+// SharingFormats has one for each of Formats.
 var SharingFormats = map[string]SharingFormat{
-	"json": {func(buf []byte, a *api.Answer, shared *excerpt.List) ([]byte, error) {
-		return writeJSON(&pieces{buf: buf, shared: shared}, a)
-	}, 92},
-	"arrow": {func(buf []byte, a *api.Answer, shared *excerpt.List) ([]byte, error) {
-		return writeArrow(&pieces{buf: buf, shared: shared}, a)
-	}, 40},
+	"json":  {write: writeJSON, TakesSilences: true, rowBytes: 100},
+	"csv":   {write: writeCSV, rowBytes: 100},
+	"arrow": {write: writeArrow, rowBytes: 40},
+}
+
+// Append does what a Format does.
+func (f SharingFormat) Append(buf []byte, a *api.Answer, shared *excerpt.List, flush Flush) ([]byte, error) {
+	return f.write(&pieces{buf: buf, flush: flush, shared: shared}, a)
 }
 
 // Size estimates the length of an answer's text.
 func (f SharingFormat) Size(a *api.Answer, shared *excerpt.List) int {
 	const headBytes, partBytes, gapBytes = 4 << 10, 256, 384
-	return headBytes + partBytes*len(a.Subregions) + gapBytes*(len(a.Gaps)+len(a.Pending)) + excerpt.GapTextBytes*len(shared.Cuts()) + f.rowBytes*(len(a.Readings)+shared.Most())
+	return headBytes + partBytes*len(a.Subregions) + gapBytes*(len(a.Gaps)+len(a.Pending)) + excerpt.GapTextBytes*len(shared.Cuts()) + f.rowBytes*(len(a.Readings)+shared.Len())
 }
 
 // FlushTo returns the Flush that writes each piece.

@@ -16,7 +16,6 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -160,34 +159,6 @@ func TestCSV(t *testing.T) {
 	}
 	if !slices.EqualFunc(lines, want, slices.Equal) {
 		t.Errorf("got  %q\nwant %q", lines, want)
-	}
-}
-
-func TestSharedRowsAreWrittenAsAnAnswersOwn(t *testing.T) {
-	for name, format := range SharingFormats {
-		for _, keepsText := range []bool{false, true} {
-			e := &excerpt.Excerpt{Subregion: 1, Began: noon, KM: &[256]float64{1: 0.5, 2: 0.502}}
-			e.KeepsText.Store(keepsText)
-			for i := range int32(3 * batchRows) {
-				e.Rows = append(e.Rows, excerpt.Row{Millis: i * 7, Sensor: i * 251, Value: roster.Value(i*i%61 - 30), X: uint8(i % 3)})
-			}
-			a, whole := sample(5), sample(5)
-			var shared excerpt.List
-			for first, i := int32(0), 0; first+700 <= 3*batchRows; first, i = first+703, i+1 {
-				values := []roster.Range{roster.AllValues, {Min: -10, Max: roster.MaxValue}, {Min: roster.MinValue, Max: 9}, {Min: 99, Max: 100}}[i%4]
-				shared.Add(excerpt.Selection{Excerpt: e, First: first, End: first + 700, Values: values})
-				for _, r := range e.Rows[first : first+700] {
-					if values.Min <= r.Value && r.Value <= values.Max {
-						whole.Readings = append(whole.Readings, api.Reading{Sensor: int(r.Sensor), Subregion: 1, Time: noon + api.Time(r.Millis), Value: float64(r.Value) / 10, KM: e.KM[r.X]})
-					}
-				}
-			}
-			var want bytes.Buffer
-			got, err := format.Append(nil, a, &shared)
-			if err := errors.Join(err, Formats[name].To(&want, whole)); err != nil || !bytes.Equal(got, want.Bytes()) {
-				t.Errorf("%s, keeping text %v: the text differs, %v", name, keepsText, err)
-			}
-		}
 	}
 }
 

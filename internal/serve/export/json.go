@@ -56,8 +56,10 @@ func (p *pieces) entries(e *api.Entries) {
 	for i := 0; i < len(e.Readings) && p.pass(); i++ {
 		p.buf = appendRow(p.buf, e.Readings[i])
 	}
-	for _, s := range p.shared.Selections() {
-		p.buf = s.AppendText(p.buf, appendRow)
+	var words rowWords
+	for run := range p.shared.Runs() {
+		words.setJSON(run.Subregion)
+		p.addRun(run, &words, appendRow)
 	}
 	p.endList()
 	p.text("]")
@@ -68,8 +70,8 @@ func (p *pieces) gaps(own []api.Gap) {
 	next := 0
 	for source, cuts := range p.shared.Silences() {
 		write := func(buf []byte, some []excerpt.Cut) []byte { return p.appendCuts(buf, source.Silences, some) }
-		for first, end := 0, 0; first < len(cuts); first = end {
-			for ; next < int(cuts[first].After); next++ {
+		for first, end := 0, 0; first < len(cuts) && p.pass(); first = end {
+			for ; next < int(cuts[first].After) && p.pass(); next++ {
 				p.buf = append(p.appendGap(p.buf, &own[next]), ',')
 			}
 			for end < len(cuts) && int(cuts[end].After) <= next {

@@ -74,8 +74,7 @@ func (s *Server) answer(c *call, q query.Query) (*api.Answer, error) {
 	return s.answerSharing(c, q, nil, s.maxEntries)
 }
 
-// answerSharing is answer for a caller that can take the last rows in shared. It must be
-// done with those before it gives up its core, since they are not counted as its memory.
+// answerSharing is answer for a caller that can take the last rows, and perhaps some of the gaps, in shared.
 func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List, limit int) (*api.Answer, error) {
 	cost, err := s.expect(c, &q)
 	if err != nil {
@@ -250,26 +249,18 @@ func (s *Server) gatherParts(c *call, pending *control.PendingQuery, q query.Que
 	// Take the answer's memory only now. Otherwise every waiting query would hold some.
 	a := emptyAnswer(&q)
 	var held int64
-	crowded := func() bool {
-		entries := shared.Most() + len(shared.Cuts())
-		return entries > mostShared || len(a.Readings)+len(a.Gaps)+entries > limit
-	}
 	check := func() error {
-		if crowded() {
-			shared.MoveTo(a)
-		}
-		bytes, turnOver := footprint(a), c.permit.TurnOver()
-		if turnOver {
-			bytes += shared.Bytes()
-		}
-		if bytes != held {
+		if bytes := footprint(a) + shared.Bytes(); bytes != held {
 			if err := hold(c, bytes); err != nil {
 				return err
 			}
 			held = bytes
 		}
-		if err := checkEntries(a, limit); err != nil || !turnOver {
-			return err
+		if len(a.Readings)+len(a.Gaps)+shared.Len()+len(shared.Cuts()) > limit {
+			return tooMany(limit)
+		}
+		if !c.permit.TurnOver() {
+			return nil
 		}
 		return c.permit.Yield(c.Context())
 	}
@@ -277,9 +268,6 @@ func (s *Server) gatherParts(c *call, pending *control.PendingQuery, q query.Que
 		var err error
 		if i, err = pending.AppendParts(i, a, shared, check); err != nil {
 			return nil, err
-		}
-		if crowded() {
-			shared.MoveAllTo(a)
 		}
 		makeRoomForRows(a, len(q.Subregions)-i, limit)
 	}

@@ -189,24 +189,24 @@ func TestAnAnswerIsWholeOrAnError(t *testing.T) {
 	if released.Load() != 0 || begun.Load() != 1 || woken.Load() != 1 {
 		t.Errorf("%d queries are counted as released, and the host was woken %d times", released.Load(), woken.Load())
 	}
-	sharing := func(rows, selected int) *excerpt.List {
+	sharing := func(rows int) *excerpt.List {
 		l := new(excerpt.List)
-		l.Add(excerpt.Selection{Excerpt: &excerpt.Excerpt{Rows: make([]excerpt.Row, rows), KM: new([256]float64)}, End: int32(selected), Values: roster.AllValues})
+		l.Add(excerpt.Run{Places: new(excerpt.Places), Rows: make([]excerpt.Row, rows)}, roster.AllValues)
 		return l
 	}
 
 	for limit, refused := range map[int]bool{entries: false, entries - 1: true} {
 		shared := new(excerpt.List)
-		if _, err := s.gather(callWith(t.Context(), plenty), q, shared, limit); (err != nil) != refused || !refused && shared.Most() == 0 {
-			t.Errorf("%d entries, at most %d: %d are shared, %v", entries, limit, shared.Most(), err)
+		if _, err := s.gather(callWith(t.Context(), plenty), q, shared, limit); (err != nil) != refused || !refused && shared.Len() == 0 {
+			t.Errorf("%d entries, at most %d: %d are shared, %v", entries, limit, shared.Len(), err)
 		}
 	}
-	for most, moved := range map[int]bool{mostShared: false, mostShared + 1: true} {
-		rows := most - len(whole.Readings)
-		shared := sharing(rows, rows)
-		if a := must(s.answerSharing(callWith(t.Context(), plenty), q, shared, maxEntries)); (len(a.Readings) > 0) != moved || len(a.Readings)+shared.Most() != most || a.Watermark <= q.Watermark.Stamp() {
-			t.Errorf("of %d rows, %d are shared; the watermark is %v", most, shared.Most(), a.Watermark)
-		}
+	shared := sharing(100_000)
+	if a := must(s.answerSharing(callWith(t.Context(), plenty), q, shared, maxEntries)); len(a.Readings) > 0 || shared.Len() != 100_000+len(whole.Readings) || a.Watermark <= q.Watermark.Stamp() {
+		t.Errorf("%d rows are on the list, and %d in the answer; the watermark is %v", shared.Len(), len(a.Readings), a.Watermark)
+	}
+	if _, err := s.gather(callWith(t.Context(), 1<<20), q, shared, maxEntries); !errors.Is(err, admit.ErrFull) {
+		t.Errorf("with 2 MB of rows on its list: %v", err)
 	}
 
 	far := must(s.resolve(alarming(4, 5)))
@@ -221,21 +221,18 @@ func TestAnAnswerIsWholeOrAnError(t *testing.T) {
 		}
 	}
 
-	// A request that outlasts its turn pays for the excerpts that it keeps, and waits for another.
+	// A request that outlasts its turn waits for another.
 	outlasting := func(c *call, shared *excerpt.List, then func()) error {
 		onCore.Store(new(func() { w.eventually("its turn is over", c.permit.TurnOver); then() }))
 		_, err := s.gather(c, q, shared, entries)
 		return err
-	}
-	if err := outlasting(callWith(t.Context(), 16<<20), sharing(200_000, 0), func() {}); !errors.Is(err, admit.ErrFull) {
-		t.Errorf("with 20 MB of excerpts: %v", err)
 	}
 	leaving, leave := context.WithCancel(t.Context())
 	if err := outlasting(callWith(leaving, plenty), nil, leave); !errors.Is(err, context.Canceled) {
 		t.Errorf("after its client has left: %v", err)
 	}
 	q.Subregions = nil // so that the last check is the only one
-	if err := outlasting(callWith(t.Context(), plenty), sharing(entries+1, entries+1), func() {}); statusOf(err) != http.StatusBadRequest {
+	if err := outlasting(callWith(t.Context(), plenty), sharing(entries+1), func() {}); statusOf(err) != http.StatusBadRequest {
 		t.Errorf("with a row too many: %v", err)
 	}
 }

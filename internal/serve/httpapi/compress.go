@@ -2,19 +2,25 @@ package httpapi
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"runtime"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/gzip"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/net/transport"
+	"example.com/levee/internal/serve/deflate"
 )
 
-// Compressing an answer costs several times as much as making it, and browsers and most libraries ask for
-// that by default. So it gets only a share of the time, and clients on a LAN cannot use up that of distant ones.
+// A large answer or series is always compressed for a client that asks, since package deflate does that in about the time that
+// sending it plain would take. For anything else compressing costs several times as much as making it, and browsers and most
+// libraries ask by default. So that gets only a share of the time, and clients on a LAN cannot use up that of distant ones.
 const (
 	// leastCompressed is a few packets.
 	leastCompressed = 4 << 10
@@ -49,13 +55,18 @@ func (t *timeShare) spend(now time.Time, cover time.Duration) {
 // compression has the shares of near and distant clients.
 type compression struct{ near, distant timeShare }
 
+// deflater appends whole blocks of RFC 1951, which end on a byte.
+type deflater func(buf, text []byte) []byte
+
 // compressor compresses one response.
 type compressor struct {
 	share *timeShare
 	oneIn int
-	// pieces is set once a response of unknown length has begun. It writes to out.
-	pieces *gzip.Writer
-	out    bytes.Buffer
+	// pieces is set for a response of unknown length. It keeps nothing between two of them, so a slow reader holds no more memory than before.
+	pieces deflater
+	// checksum and length are of the text so far. begun is set once the gzip header has been written.
+	checksum, length uint32
+	begun            bool
 }
 
 // compressorFor returns nil unless the client asks for gzip.
@@ -88,34 +99,73 @@ var gzipWriters = sync.Pool{New: func() any {
 	return w
 }}
 
-// whole compresses a body. Here and below, a Buffer cannot fail.
+// whole compresses a body. A Buffer cannot fail.
 func (z *compressor) whole(body []byte) []byte {
 	defer z.charge(time.Now())
 	w := gzipWriters.Get().(*gzip.Writer)
 	defer gzipWriters.Put(w)
-	w.Reset(&z.out)
+	var out bytes.Buffer
+	w.Reset(&out)
 	_, _ = w.Write(body)
 	_ = w.Close()
-	return z.out.Bytes()
+	return out.Bytes()
 }
 
-// begin prepares for pieces. The writer keeps no tables between them, so a slow reader holds no more memory than before.
-func (z *compressor) begin() { z.pieces, _ = gzip.NewWriterLevel(&z.out, gzip.StatelessCompression) }
+// begin reports whether a response of unknown length will be compressed.
+func (z *compressor) begin() bool {
+	if !z.inPieces() && z.hasTime() {
+		z.pieces = z.deflateAny
+	}
+	return z.inPieces()
+}
 
-// piece returns text that is valid until the next call.
-func (z *compressor) piece(text []byte) []byte {
+func (z *compressor) deflateAny(buf, text []byte) []byte {
 	defer z.charge(time.Now())
-	z.out.Reset()
-	_, _ = z.pieces.Write(text)
-	return z.out.Bytes()
+	out := bytes.NewBuffer(buf)
+	_ = flate.StatelessDeflate(out, text, false, nil) // a Buffer cannot fail
+	return out.Bytes()
+}
+
+// expectText says that the response will be JSON or CSV whose entries differ mostly in their numbers. If it comes in pieces, it then needs no share.
+func (z *compressor) expectText() {
+	if z != nil {
+		z.pieces = deflate.AppendText
+	}
+}
+
+// expectAnswer is expectText for an answer with so many rows, in any format.
+func (z *compressor) expectAnswer(format string, a *api.Answer, rows int) {
+	// In Arrow a gap is JSON, and as long as six rows.
+	const rowsPerGap = 50
+	switch {
+	case format != "arrow":
+		z.expectText()
+	case z != nil && rows > rowsPerGap*(len(a.Gaps)+len(a.Pending)):
+		z.pieces = deflate.AppendColumns
+	}
+}
+
+// gzipHeader is that of RFC 1952, with no name and no date.
+const gzipHeader = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
+
+func (z *compressor) appendHeader(buf []byte) []byte {
+	if z.begun {
+		return buf
+	}
+	z.begun = true
+	return append(buf, gzipHeader...)
+}
+
+func (z *compressor) appendPiece(buf, text []byte) []byte {
+	z.checksum, z.length = crc32.Update(z.checksum, crc32.IEEETable, text), z.length+uint32(len(text))
+	return z.pieces(z.appendHeader(buf), text)
 }
 
 // end returns the checksum and length that show the pieces to be whole.
 func (z *compressor) end() []byte {
-	z.out.Reset()
-	_ = z.pieces.Close()
 	z.pieces = nil
-	return z.out.Bytes()
+	buf := append(z.appendHeader(nil), deflate.End...)
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buf, z.checksum), z.length)
 }
 
 func (z *compressor) inPieces() bool { return z != nil && z.pieces != nil }

@@ -37,9 +37,21 @@ func TestAnswersAreCompressedForAClientThatAsks(t *testing.T) {
 			resp.Header.Get("Content-Encoding") != "gzip" || resp.ContentLength < 0 != inPieces {
 			t.Errorf("%d rows in %d bytes of %d: %v, %v", len(a.Readings), len(body), len(text), resp.Header, err)
 		}
-		for accepts, owed := range map[string]time.Duration{"identity": -time.Hour, "gzip;q=0": -time.Hour, "gzip": 100 * time.Hour} {
-			if resp, body := get(path, accepts, owed); resp.Header.Get("Content-Encoding") != "" || client.Decode(body, &a) != nil {
-				t.Errorf("%s, with a debt of %v: %v", accepts, owed, resp.Header)
+		for _, accepts := range []string{"identity", "gzip;q=0"} {
+			if resp, body := get(path, accepts, -time.Hour); resp.Header.Get("Content-Encoding") != "" || client.Decode(body, &a) != nil {
+				t.Errorf("%s: %v", accepts, resp.Header)
+			}
+		}
+		// Once the share is spent, only a large answer is compressed.
+		for _, format := range []string{"json", "csv", "arrow"} {
+			_, plain := get(path+"&format="+format, "identity", 0)
+			resp, body := get(path+"&format="+format, "gzip", 100*time.Hour)
+			compressed := resp.Header.Get("Content-Encoding") == "gzip"
+			if compressed {
+				body = must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(body)))))
+			}
+			if large := len(plain) > mostWhole; compressed != large || len(body) != len(plain) || format == "json" && large != inPieces {
+				t.Errorf("%d bytes of %s, where the plain answer has %d: %v", len(body), format, len(plain), resp.Header)
 			}
 		}
 	}

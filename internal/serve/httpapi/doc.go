@@ -55,8 +55,8 @@
 //
 // # Compression
 //
-// Compression gets a quarter of the cores for clients 5 ms or more away, and a sixty-fourth for nearer ones, a proxy
-// among them. Beyond that, answers come plain.
+// Large answers and series are always compressed for a client that asks. Other replies get a quarter of the cores for clients
+// 5 ms or more away, and a sixty-fourth for nearer ones, a proxy among them. Beyond that, they come plain.
 //
 // # Series
 //

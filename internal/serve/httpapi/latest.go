@@ -55,6 +55,7 @@ func (s *Server) latestReadings(c *call) error {
 	if wanted.CountGaps {
 		reply.Gaps, reply.Pending = reply.Gaps[:0], reply.Pending[:0]
 	}
+	c.gzip.expectText()
 	return c.writePieces(s.announce(c, &q, a), format, func(buf []byte, flush export.Flush) ([]byte, error) {
 		return export.LatestFormats[format](buf, reply, flush)
 	})

@@ -64,6 +64,7 @@ func (s *Server) longAnswer(c *call, q asked, format string, checkWindow func() 
 	}
 	query.Conclude(s.Plan, q.Query, head)
 	c.header().Set(api.ReadingsHeader, strconv.Itoa(count))
+	c.gzip.expectAnswer(format, head, count)
 	if c.begin(s.announce(c, &q, head), export.ContentTypes[format]); c.Method == http.MethodHead {
 		return nil
 	}
@@ -77,7 +78,7 @@ func (s *Server) longAnswer(c *call, q asked, format string, checkWindow func() 
 	return c.cutOff(out, out.End())
 }
 
-// writeOnCores is writeInPieces for an answer of long work, whose rows are many.
+// writeOnCores is writeAnswer for an answer of long work, whose rows are many.
 func (s *Server) writeOnCores(c *call, status int, format string, a *api.Answer) error {
 	s.sending.Add(1)
 	defer s.sending.Add(-1)
@@ -85,6 +86,7 @@ func (s *Server) writeOnCores(c *call, status int, format string, a *api.Answer)
 	if err != nil {
 		return err
 	}
+	c.gzip.expectAnswer(format, a, len(a.Readings))
 	c.begin(status, export.ContentTypes[format])
 	out, err := export.BeginLong(format, a, c.send)
 	if err != nil {

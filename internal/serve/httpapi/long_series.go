@@ -33,6 +33,7 @@ func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) e
 	if err != nil {
 		return err
 	}
+	c.gzip.expectText()
 	if c.begin(status, "application/json"); c.Method == http.MethodHead {
 		return nil
 	}

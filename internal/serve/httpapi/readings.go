@@ -19,14 +19,8 @@ import (
 
 var excerptLists = sync.Pool{New: func() any { return new(excerpt.List) }}
 
-const (
-	// mostWhole bounds the text of an answer whose rows are shared with the ledger's excerpts. Such an
-	// answer is encoded in one piece, so that a slow client keeps no excerpt in memory. A longer one gets a
-	// copy of its rows, which is smaller than their text.
-	mostWhole = 2 << 20
-	// An answer of mostShared rows is over that in any format.
-	mostShared = 60_000
-)
+// mostWhole bounds the text of an answer that is made in one piece, and so has a length. More would not stay in a core's cache.
+const mostWhole = 2 * export.Piece
 
 // asked is a request's query, as it was put and as the control center takes it.
 type asked struct {
@@ -128,22 +122,16 @@ func (s *Server) readings(c *call) error {
 	if err != nil {
 		return err
 	}
-	var shared *excerpt.List
-	sharing, shares := export.SharingFormats[format]
-	if shares {
-		shared = excerptLists.Get().(*excerpt.List)
-		shared.WantsText = format == "json"
-		defer func() {
-			shared.Reset()
-			excerptLists.Put(shared)
-		}()
-	}
+	sharing, shared := export.SharingFormats[format], excerptLists.Get().(*excerpt.List)
+	shared.TakesSilences = sharing.TakesSilences
+	defer func() {
+		shared.Reset()
+		excerptLists.Put(shared)
+	}()
 	a, err := s.answerSharing(c, q.sliding(), shared, s.longFrom)
 	if err != nil {
 		if p := asProblem(err); p != nil && p.Type == api.TooManyProblem {
-			if shared != nil {
-				shared.Reset()
-			}
+			shared.Reset()
 			return s.longAnswer(c, q, format, checkWindow)
 		}
 		return err
@@ -155,34 +143,35 @@ func (s *Server) readings(c *call) error {
 	query.ConcludeSharing(s.Plan, q.Query, a, shared)
 	status := s.announce(c, &q, a)
 
-	size := sharing.Size(a, shared)
-	if shared.Most()+len(shared.Cuts()) == 0 || size > mostWhole {
+	if len(a.Readings) > 2*pieceRows && s.costOf(&q.resolved) >= longCost {
 		shared.MoveAllTo(a)
-		if len(a.Readings) > 2*pieceRows && s.costOf(&q.resolved) >= longCost {
-			return s.writeOnCores(c, status, format, a)
+		return s.writeOnCores(c, status, format, a)
+	}
+	return c.writeAnswer(status, format, a, shared)
+}
+
+// writeAnswer gives a length to a short answer, and sends a longer one in chunks.
+func (c *call) writeAnswer(status int, format string, a *api.Answer, shared *excerpt.List) error {
+	sharing := export.SharingFormats[format]
+	size := sharing.Size(a, shared)
+	if size > mostWhole {
+		if err := hold(c, footprint(a)+shared.Bytes()); err != nil {
+			return err
 		}
-		return c.writeInPieces(status, format, a)
+		c.gzip.expectAnswer(format, a, len(a.Readings)+shared.Len())
+		return c.writePieces(status, format, func(buf []byte, flush export.Flush) ([]byte, error) { return sharing.Append(buf, a, shared, flush) })
 	}
 	if err := c.permit.Hold(footprint(a) + int64(bufferSize(size))); err != nil {
 		return err
 	}
 	buf := takeBuffer(size)
 	defer returnBuffer(buf)
-	shared.Warm()
-	text, err := sharing.Append(*buf, a, shared)
+	text, err := sharing.Append(*buf, a, shared, nil)
 	if err != nil {
 		return err
 	}
 	shared.Reset()
 	return c.writeWhole(status, export.ContentTypes[format], text)
-}
-
-// writeInPieces gives a length to an answer that fits one piece, and sends a longer one in chunks.
-func (c *call) writeInPieces(status int, format string, a *api.Answer) error {
-	if err := hold(c, footprint(a)); err != nil {
-		return err
-	}
-	return c.writePieces(status, format, func(buf []byte, flush export.Flush) ([]byte, error) { return export.Formats[format](buf, a, flush) })
 }
 
 func (c *call) writePieces(status int, format string, write func([]byte, export.Flush) ([]byte, error)) error {

@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/export"
 	"example.com/levee/internal/serve/keeper"
 )
 
@@ -272,9 +273,8 @@ func (c *call) header() http.Header { return c.ResponseWriter.Header() }
 // begin sends the status line and headers.
 func (c *call) begin(status int, contentType string) {
 	c.header().Set("Content-Type", contentType)
-	if c.gzip.hasTime() {
+	if c.gzip.begin() {
 		c.markCompressed()
-		c.gzip.begin()
 	}
 	c.status = status
 	c.WriteHeader(status)
@@ -296,7 +296,9 @@ func (c *call) send(piece []byte) error {
 // sendUnchecked is send, whether or not the token still holds.
 func (c *call) sendUnchecked(piece []byte) error {
 	if c.gzip.inPieces() {
-		piece = c.gzip.piece(piece)
+		room := takeBuffer(export.Piece)
+		defer returnBuffer(room)
+		piece = c.gzip.appendPiece(*room, piece)
 	}
 	write := func() error {
 		_, err := c.ResponseWriter.Write(piece)

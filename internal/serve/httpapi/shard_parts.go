@@ -90,7 +90,7 @@ func (c *call) writeParts(a *api.Answer) error {
 // writeArrow is in one piece too.
 func (c *call) writeArrow(a *api.Answer) error {
 	arrow := export.SharingFormats["arrow"]
-	body, err := arrow.Append(make([]byte, 0, arrow.Size(a, nil)), a, nil)
+	body, err := arrow.Append(make([]byte, 0, arrow.Size(a, nil)), a, nil, nil)
 	if recycle(a); err != nil {
 		return err
 	}
