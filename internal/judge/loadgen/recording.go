@@ -76,7 +76,7 @@ type stored struct {
 	// An answer is either the Body that came, or an Answer.
 	Body *phrased
 	// Answer lacks the gaps and pending entries, which are beside it. Up to release 0.4.0 they were in Banded, as JSON.
-	Answer  *api.Answer
+	Answer  *storedAnswer
 	Gaps    []storedGap
 	Pending []storedPending
 	Banded  []byte
@@ -85,6 +85,28 @@ type stored struct {
 
 	Observation *Observation
 	Call        *Call
+}
+
+// storedAnswer has what a client gets of an api.Answer, under the same names. That also has fields for control processes, which gob may refuse.
+type storedAnswer struct {
+	Label                        api.Label
+	Watermark, From, To, Started api.Time
+	Heading                      api.Heading
+	Subregions                   []api.Part
+	Readings                     []api.Reading
+}
+
+func storedAnswerOf(a *api.Answer) *storedAnswer {
+	return &storedAnswer{a.Label, a.Watermark, a.From, a.To, a.Started, a.Heading, a.Subregions, a.Readings}
+}
+
+func (s *storedAnswer) answer() *api.Answer {
+	if s == nil {
+		return nil
+	}
+	return &api.Answer{
+		Label: s.Label, Watermark: s.Watermark, From: s.From, To: s.To, Started: s.Started, Heading: s.Heading, Subregions: s.Subregions, Readings: s.Readings,
+	}
 }
 
 type banded struct {
@@ -103,8 +125,8 @@ func (e *Entry) store() (s *stored, err error) {
 	}
 	s = x.storeBare()
 	if x.Answer != nil {
-		s.Answer = new(*x.Answer)
-		s.takeGaps()
+		s.Answer = storedAnswerOf(x.Answer)
+		s.takeGaps(x.Answer)
 	}
 	return s, err
 }
@@ -127,7 +149,7 @@ func (s *stored) entry(phrases *phraseReader) (Entry, error) {
 	}
 	x := &Exchange{
 		Query: Query{Class: s.Class, Asker: s.Asker, Crowded: s.Crowded}, Due: s.Due, Sent: s.Sent, Received: s.Received,
-		Answer: s.Answer, Error: s.Error, Headers: s.Headers,
+		Answer: s.Answer.answer(), Error: s.Error, Headers: s.Headers,
 	}
 	values, err := url.ParseQuery(s.Query)
 	if err == nil {
@@ -146,7 +168,7 @@ func (s *stored) entry(phrases *phraseReader) (Entry, error) {
 		err = json.Unmarshal(s.Banded, &b)
 		x.Answer.Gaps, x.Answer.Pending = b.Gaps, b.Pending
 	default:
-		s.returnGaps()
+		s.returnGaps(x.Answer)
 	}
 	return Entry{Exchange: x}, err
 }

@@ -40,9 +40,8 @@ type storedPending struct {
 	Low, High, KM     optional
 }
 
-// takeGaps moves them, and the pending entries, out of the Answer.
-func (s *stored) takeGaps() {
-	a := s.Answer
+// takeGaps stores an answer's gaps and pending entries.
+func (s *stored) takeGaps(a *api.Answer) {
 	s.Gaps, s.Pending = make([]storedGap, len(a.Gaps)), make([]storedPending, len(a.Pending))
 	for i, g := range a.Gaps {
 		kept := &s.Gaps[i]
@@ -55,12 +54,10 @@ func (s *stored) takeGaps() {
 	for i, p := range a.Pending {
 		s.Pending[i] = storedPending{p.Sensor, p.Subregion, p.Time, optionalOf(p.Band[0]), optionalOf(p.Band[1]), optionalOf(p.KM)}
 	}
-	a.Gaps, a.Pending = nil, nil
 }
 
 // returnGaps undoes takeGaps.
-func (s *stored) returnGaps() {
-	a := s.Answer
+func (s *stored) returnGaps(a *api.Answer) {
 	a.Gaps, a.Pending = slices.Grow(a.Gaps, len(s.Gaps)), slices.Grow(a.Pending, len(s.Pending))
 	for _, kept := range s.Gaps {
 		g := kept.Gap
