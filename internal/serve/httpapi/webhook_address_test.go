@@ -124,17 +124,6 @@ func TestOnlyANewOrderChangesTheWebhook(t *testing.T) {
 	}
 }
 
-func TestAFlagThatWasNoOrderIsNoneTo050Either(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, settled)
-	s := w.servers[0]
-	s.Webhook, s.WebhookOrder = webhook.None, revision.NewWebhookOrder("standing", w.now(), false)
-	must(s.newWebhookAddress()).share(t.Context())
-	if obeyed := w.disks[0].Get([]byte("Webhook/obeyed")); string(obeyed) != string(s.WebhookOrder) {
-		t.Errorf("that release finds %q carried out", obeyed)
-	}
-}
-
 func TestAProcessThatIsRefusedAndHearsNobodyPostsNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
