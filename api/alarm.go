@@ -1,6 +1,9 @@
 package api
 
-import "strings"
+import (
+	"strconv"
+	"strings"
+)
 
 // AlarmKind says what an alarm is about.
 type AlarmKind string
@@ -79,6 +82,16 @@ func (a *Alarm) Place() string {
 		text += ", km " + a.KM.String()
 	}
 	return text
+}
+
+// SubregionOfAlarm returns the one in which an alarm began, if its id is well formed.
+func SubregionOfAlarm(id string) (subregion int, ok bool) {
+	parts := strings.Split(id, "-") // its kind, which may have hyphens, the subregion and a number
+	if len(parts) < 3 {
+		return 0, false
+	}
+	subregion, err := strconv.Atoi(parts[len(parts)-2])
+	return subregion, err == nil
 }
 
 // Shown is the state of an alarm that an operator saw: its Raised, Affected and

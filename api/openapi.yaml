@@ -1259,6 +1259,10 @@ components:
           description: The control processes that do not have the change on disk yet.
           type: array
           items: {type: integer}
+        lacking_shards:
+          description: The shards that do not have a revocation, rules or the root's change on enough disks yet. Each may go on without it until it hears. Repeat the request until there are none.
+          type: array
+          items: {type: integer}
         unstored: {type: boolean, description: "Storage is out, so only control processes have the change. `/v1/revisions/add` and `/v1/tokens/add` give it. Revocations and rules then get 503 with the type `urn:levee:unstored`, though they are in force."}
     Revised:
       allOf: [{$ref: "#/components/schemas/Action"}, {$ref: "#/components/schemas/Reach"}]
@@ -1445,6 +1449,7 @@ components:
           required: *actionRequired
           properties: *actionProperties
         unreached_controls: {$ref: "#/components/schemas/Numbers"}
+        lacking_shards: {$ref: "#/components/schemas/Numbers"}
         unstored: {type: boolean, description: "Not given for rules."}
     Series:
       description: Its steps cover as much of the window as lies between the network's start and the watermark.

@@ -16,6 +16,9 @@ type Reach struct {
 	// Unreached are the control processes that do not have it yet. Each learns it
 	// from the first storage node or control process that it can reach.
 	Unreached []int `json:"unreached_controls,omitempty"`
+	// Lacking are the shards that do not have it on enough disks yet, and so may go on without it until they hear.
+	// It is given for revocations, rules and the root's changes.
+	Lacking []int `json:"lacking_shards,omitempty"`
 	// Unstored says that storage is out, so that only control processes have it. It is given for a new token and the root's changes.
 	// Revocations and rules get an UnstoredProblem instead.
 	Unstored bool `json:"unstored,omitempty"`

@@ -10,7 +10,7 @@ import (
 // Acknowledge acknowledges an alarm as it was listed. If it has spread or grown
 // since, it still wants an acknowledgement afterwards.
 func (c *Client) Acknowledge(ctx context.Context, shown api.Alarm, note api.Note) (*api.Action, error) {
-	return post(ctx, c, "/v1/alarms/"+url.PathEscape(shown.ID)+"/ack",
+	return post(ctx, c, "/v1/alarms/"+url.PathEscape(shown.ID)+"/ack", placeOf(shown.ID),
 		api.AlarmNote{Note: identified(note), Shown: new(shown.Shown())})
 }
 
@@ -35,11 +35,19 @@ func (c *Client) AnswerAlarm(ctx context.Context, id, what string, note api.Note
 			listed, request.Shown = a, new(a.Shown())
 		}
 	}
-	done, err := postFor[api.AlarmAction](ctx, c, "/v1/alarms/"+url.PathEscape(id)+"/"+what, request)
+	done, err := postFor[api.AlarmAction](ctx, c, "/v1/alarms/"+url.PathEscape(id)+"/"+what, placeOf(id), request)
 	if err == nil && listed != nil {
 		done.Alarm = listed
 	}
 	return done, err
+}
+
+// placeOf returns the subregion that an alarm's id names, or none.
+func placeOf(id string) []int {
+	if subregion, ok := api.SubregionOfAlarm(id); ok {
+		return []int{subregion}
+	}
+	return nil
 }
 
 // Maintenance returns the lone silent sensors, which raise no alarm, that were

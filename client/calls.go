@@ -125,7 +125,7 @@ func (c *Client) Actions(ctx context.Context, subregions ...int) (*api.Actions, 
 
 // ActOnSensor does "retire", "enroll" or "revoke", and returns once that is on two disks.
 func (c *Client) ActOnSensor(ctx context.Context, sensor int, what string, note api.Note) (*api.Action, error) {
-	return post(ctx, c, "/v1/sensors/"+strconv.Itoa(sensor)+"/"+what, identified(note))
+	return post(ctx, c, "/v1/sensors/"+strconv.Itoa(sensor)+"/"+what, nil, identified(note))
 }
 
 func about(subregions api.Subregions) url.Values {
@@ -154,16 +154,17 @@ func identified(note api.Note) api.Note {
 	return note
 }
 
-func post(ctx context.Context, c *Client, path string, note any) (*api.Action, error) {
-	return postFor[api.Action](ctx, c, path, note)
+// post sends an action to the shard of some subregions first, if any are given.
+func post(ctx context.Context, c *Client, path string, subregions []int, note any) (*api.Action, error) {
+	return postFor[api.Action](ctx, c, path, subregions, note)
 }
 
-func postFor[T any](ctx context.Context, c *Client, path string, note any) (*T, error) {
+func postFor[T any](ctx context.Context, c *Client, path string, subregions []int, note any) (*T, error) {
 	body, err := json.Marshal(note)
 	if err != nil {
 		return nil, err
 	}
-	return decoded[T](c.do(ctx, c.order(nil), slowPatience, http.MethodPost, path, body))
+	return decoded[T](c.do(ctx, c.order(subregions), slowPatience, http.MethodPost, path, body))
 }
 
 func decoded[T any](reply *Reply, err error) (*T, error) {

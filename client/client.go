@@ -50,6 +50,8 @@ type Config struct {
 	// It is off because a proxy may be the only way to them. Set it where the environment's proxy is meant for
 	// other calls, as on a control machine. See journal/switches.md.
 	NoProxy bool `json:"-"`
+	// MaxConnections bounds the connections to each server, streams apart. Further requests wait for one. The default is 1,024.
+	MaxConnections int `json:"-"`
 
 	source source
 }

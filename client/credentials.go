@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -38,6 +39,8 @@ type credentials struct {
 	// resized is set if the servers are those of the cluster.json, and is given that when their number changes.
 	resized func(Config) error
 	noProxy bool
+	// mostCalls is Config.MaxConnections.
+	mostCalls int
 	// tls trusts ca, or else the system's roots.
 	ca  string
 	tls *tls.Config
@@ -101,7 +104,7 @@ func pinnedName(ca string, refusal error) string {
 
 func newCredentials(config Config, trust *tls.Config) *credentials {
 	c := &credentials{source: config.source, rotates: config.Token == config.source.token, renews: config.CA == config.source.ca,
-		noProxy: config.NoProxy, ca: config.CA, tls: trust, began: time.Now()}
+		noProxy: config.NoProxy, mostCalls: cmp.Or(max(0, config.MaxConnections), mostCalls), ca: config.CA, tls: trust, began: time.Now()}
 	c.current.Store(c.newAccess(config.Token, seatsOf(config.Servers, config)))
 	return c
 }
@@ -126,7 +129,7 @@ func seatsOf(first []string, now Config) map[string]seat {
 
 func (c *credentials) newAccess(token string, seats map[string]seat) *access {
 	a := &access{token: token, seats: seats}
-	a.calls, a.streams = &http.Client{Transport: c.newConnections(a, mostCalls, 64<<10, 4<<10)}, &http.Client{Transport: c.newConnections(a, 0, 4<<10, 1<<10)}
+	a.calls, a.streams = &http.Client{Transport: c.newConnections(a, c.mostCalls, 64<<10, 4<<10)}, &http.Client{Transport: c.newConnections(a, 0, 4<<10, 1<<10)}
 	return a
 }
 

@@ -15,10 +15,11 @@ func (c *Client) AlarmsIn(ctx context.Context, w api.Window, subregions ...int) 
 // FindAlarms returns the alarms that a query selects. The result has More if that is a page, and not the last.
 func (c *Client) FindAlarms(ctx context.Context, q api.AlarmQuery) (*api.Alarms, error) {
 	params := q.Page.AddTo(q.Window.AddTo(about(q.Subregions)))
-	if q.ID != "" {
-		params.Set("id", q.ID)
+	if q.ID == "" {
+		return get[api.Alarms](ctx, c, "/v1/alarms", q.Subregions, params)
 	}
-	return get[api.Alarms](ctx, c, "/v1/alarms", q.Subregions, params)
+	params.Set("id", q.ID)
+	return get[api.Alarms](ctx, c, "/v1/alarms", placeOf(q.ID), params)
 }
 
 // ActionsIn is Actions for those of a window.
@@ -38,7 +39,8 @@ func (c *Client) FindActions(ctx context.Context, q api.ActionQuery) (*api.Actio
 // Note adds to the operator log, and returns once that is on two disks.
 func (c *Client) Note(ctx context.Context, note api.PlacedNote) (*api.Action, error) {
 	note.Note = identified(note.Note)
-	return post(ctx, c, "/v1/notes", note)
+	subregions, _ := api.ParseSubregions(note.Subregions) // only a server knows the names of stretches
+	return post(ctx, c, "/v1/notes", subregions, note)
 }
 
 // Report returns one HTML page about a window, which needs nothing else to be read.

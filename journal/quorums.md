@@ -17,10 +17,10 @@ Where shards have no replicas, they are all the other control processes, as befo
 | An acknowledgement, clear, note or order | Each shard that it names. There: the process that takes it, and a holder of the office log, or a partner while the holders are out | 503, and safe to repeat |
 | A list | Each shard that it names, and those beside them. There: the holders, or every partner | It names what it may lack |
 | The token of an action | Every replica of the taker's shard that is not known to be down. If none answers, any process that the taker has a link with | 503 |
-| A named token, after a start or a pause | Most of the shard's storage nodes, or every partner, if none of those has a new disk | 503, and the built-in tokens go on |
-| A named token, on a new or copied disk | Most of the shard's storage nodes, and every partner | The same |
-| A new token, or rules | The taker and a storage node. For a token, a partner will do while storage is out. All processes are told, and the reply names those that were not | 503, or status 3 |
-| A lock-out | The taker and a storage node, and then **every shard must hold it** | It is in force where it is known. The command names the shards that lack it, and exits with 3 |
+| A named token, after a start or a pause | One storage node, or every process of the shard and of those beside it | 503, and the built-in tokens go on |
+| A named token, on a new or copied disk | That, and every partner | The same |
+| A new token | The taker and a storage node, or a partner while storage is out. All processes are told, and the reply names those that were not | 503 |
+| A lock-out, or rules | The taker and a storage node, and then **every shard must hold it** | It is in force where it is known. The command names the shards that lack it, and exits with 3 |
 | The webhook's key | Every process, or all the storage of its shard, as before. A key cannot be taken back, and is rarely fetched | 503 |
 | A change of the plan | [Most shards](#a-change-of-the-plan). For now, still every process and most storage nodes | Status 3 |
 
@@ -33,17 +33,20 @@ A serves while storage is out, and B while a replica is dead. A shard with both 
 
 ## Why the quorums meet
 
-0.6.0 confirmed a revocation on one control disk and *one* storage node, and let a process that had been away go by *one* storage node. Those need not be the same node. It rested on everybody being told as well.
-Once a shard goes by its own word, the two sides must really meet. Take a process p of a shard that holds a lock-out.
+Take a process p of a shard that holds a lock-out.
 
 | p | Has heard | Meets A in | Meets B in |
 |---|---|---|---|
-| Has kept its disk, and been away | Most storage nodes | Its own disk | A storage node |
-| The same | Every partner, none with a new disk | Its own disk | The process that had it |
-| Has a new disk | Most storage nodes and every partner | A partner | A storage node |
-| Has been running | Nothing more, for a query | Its own disk | Nothing, while it is cut off from its partners and storage |
+| Has been running | Nothing more: its links tell it unasked | Its own disk | Any partner or storage node that has it |
+| Has kept its disk, and been away | Every partner | Its own disk | The process that had it |
+| The same | One storage node | Its own disk | That node, unless it was out at the writing |
+| Has a new disk | Every partner, and storage or the shards beside it | A partner | The same |
 
-The last cell is what a cut-off site has always been allowed: it answers a revoked token's queries until it hears. Its links tell it unasked, so that lasts no longer than the cut.
+So A is always met. B is missed only by a process that reaches neither the replica that had it nor any of a majority of its storage nodes. That is a cut-off site, which has always been allowed to answer
+a revoked token's queries until it hears. It does so as soon as one of those calls it.
+
+The first version of this entry had such a process wait for most of its storage nodes, so that the two sets always met. A second reader objected that it would refuse a district's tokens in the very storm: after a restart,
+with a dead twin and two towers down. A wrong yes costs less than that. **So majorities gate only what cannot be undone, and the claim that a change is done.**
 
 The token of an action needs no quorum that meets, because a wrong yes is undone. The action names its token, and is withdrawn when the lock-out arrives. Asking the twin only makes that rare, and shows that
 the process is not alone. What cannot be undone keeps a quorum that meets: the webhook's key, and the plan.
@@ -53,12 +56,11 @@ An action is as it was. It is on the taker and a holder, or on the taker and a p
 **No lock-out is undone,** for two reasons that need no quorum. Revisions are a set that only grows, and a lock-out counts even when its author's token proves void. The table adds that a shard which held one
 does not act as if it had not, after any one lost disk.
 
-**What it does not cover.** The storage node in which two majorities meet may be captured, or have lost its disk too. But a revision goes to every node that is up, so the majorities meet in a single node only
-when half of the shard's storage was out at the writing, and the other half at the reading. A volume that goes back to a snapshot looks like a kept disk, and then forgets an A. That is why a lock-out
-also needs a storage node somewhere, from which it spreads again.
+**What it does not cover.** A volume that goes back to a snapshot looks like a kept disk, and then forgets an A. That is why a lock-out also needs a storage node somewhere, from which it spreads again.
+A shard's storage nodes are not one set, since the last shard grows. But a node takes all revisions from its control processes as it first connects, so B stays true of the larger set. A shard that growth adds is named until it runs.
 
 **Given up.** A shard that the command has named may take the token until it hears, also after a start. It hears from the shards beside it, or from any process that reaches it again.
-And a process that has been away, whose twin is dead, now needs most of its storage nodes before it takes a named token, where one did.
+It cannot pass that token's actions on to a shard that has heard, which refuses them.
 
 ## With standbys
 
@@ -69,7 +71,9 @@ So **a standby is always a partner, awake or not.** It keeps its revisions curre
 
 - It may be left out of a quorum only if most of the shard's storage nodes, asked since the question arose, have no waking without a sleep. It records both on most of them, and confirms nothing before.
   That holds for those who *read*. A always needs it, since it may wake later.
-- When it wakes it is a process that has been away, with its disk: most storage nodes will do, and it waits for no dead replica. With a new disk it takes only the built-in tokens until a replica answers or is replaced.
+- When it wakes it is a process that has been away, with its disk: a storage node will do, and it waits for no dead replica. With a new disk it takes only the built-in tokens until a replica answers or is replaced.
+- A few machines carry all standbys, so one dead machine must block no shard. It does not: B holds without it, and a new disk leaves it out by the first rule, once a replica that has kept its disk has answered.
+  Only a shard that has also lost most of its storage is named, or refuses named tokens on a new disk while its twin takes them.
 - An enrolment that two holders confirm needs every replica, and so needs the standby too, which keeps the record while it sleeps.
 - It confirms together with a replica only if the two are on different machines.
 
@@ -91,8 +95,10 @@ may now lie at a process that the next claim never asks.
 2. A setting comes into force when it is settled, and not when it is taken. A shorter retention cannot be undone.
 
 A shard that has missed a setting runs under the one before, which is safe for all but `retention`: a shard that has missed a *longer* one goes on deleting. So that command exits with 0 only once every shard holds it, like a lock-out.
+So does one that takes subregions from a district, for the shards that have them.
 
 Growth and a change of replicas also need every process of the shards that they change and of those beside them, since one that missed a growth would call a part `complete` that owes new slots. Two growths
 could give out the same ids, so a shard's vote on growth counts only by A, which rests on no storage node.
+The voters on an edition are the shards of the edition before it, which both rivals share. A claim needs most of each unsettled edition's shards as well, as it does of their storage nodes today.
 
 None of this section is built. Until it is, a change needs every process, which is a quorum of this kind too.

@@ -50,7 +50,7 @@ Rekeying a control process also replaces both built-in tokens.`,
 		}
 		// A process with new keys carries the revision in by itself, so they are put to use in any case.
 		printed, restarted := printActions(cmd, *asJSON, r.done), r.restart(dir, processes[:len(r.done)])
-		if err != nil && !isPending(err) && r.controlRestarted && len(r.done) == len(processes) {
+		if err != nil && (!isPending(err) || errors.Is(err, errLacking)) && r.controlRestarted && len(r.done) == len(processes) {
 			err = r.confirm(dir)
 		}
 		return errors.Join(printed, err, restarted)

@@ -64,6 +64,9 @@ func reviseAtRoot(cmd *cobra.Command, dir string, change func(*deploy.Root) erro
 		return exitError{statusPending, errors.New("the change is in force, but storage is out, so a control process that loses its disk may forget it: " +
 			"confirm it with 'levee revisions publish' once a storage node is back")}
 	}
+	if root.HasUncheckedLockouts() && len(reach.Lacking) > 0 {
+		return pendingIfLacking(*reach, "give 'levee revisions publish'")
+	}
 	return root.CheckLockouts(func() error { return learnRevisions(ctx, root) })
 }
 
@@ -82,6 +85,21 @@ func pendingIfUnstored(err error) error {
 	}
 	return err
 }
+
+// errLacking is part of the error of a change that some shard does not hold.
+var errLacking = errors.New("may go on without it until it hears, which it does by itself")
+
+// pendingIfLacking gives statusPending to a change that some shard does not hold. It takes the way to ask again.
+func pendingIfLacking(reach api.Reach, how string) error {
+	if len(reach.Lacking) == 0 {
+		return nil
+	}
+	return exitError{statusPending, fmt.Errorf("the change is made, but shard %v does not have it on enough disks, and %w. To confirm that, %s",
+		api.Subregions(reach.Lacking), errLacking, how)}
+}
+
+// repeatOf says how to repeat the command that made an entry of the operator log.
+func repeatOf(a *api.Action) string { return "repeat the command with --request-id " + a.RequestID }
 
 func saysUnstored(err error) bool {
 	if tries, several := err.(interface{ Unwrap() []error }); several { //nolint:errorlint // errors.As would stop at the first problem

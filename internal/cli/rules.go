@@ -69,7 +69,10 @@ may be a scenario. 'danger: []' brings back the default rules.`,
 			return pendingIfUnstored(err)
 		}
 		warnUnreached(cmd, applied.Reach)
-		return printRules(cmd, c, *asJSON, applied)
+		if err := printRules(cmd, c, *asJSON, applied); err != nil || len(applied.Lacking) == 0 {
+			return err
+		}
+		return pendingIfLacking(applied.Reach, repeatOf(applied.Applied))
 	})
 	return cmd
 }

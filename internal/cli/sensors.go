@@ -107,6 +107,10 @@ func actOnSensors(cmd *cobra.Command, c *client.Client, ids []int, what string, 
 			done = append(done, *action)
 			continue
 		}
+		if errors.Is(err, errLacking) {
+			done, pending = append(done, *action), err
+			continue
+		}
 		if isPending(err) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Sensor %d is locked out, but no storage node has confirmed that.\n", id)
 			pending = exitError{statusPending, errors.New("storage is out. The revocations are in force, and go there by themselves")}
@@ -138,5 +142,5 @@ func actOnSensor(cmd *cobra.Command, c *client.Client, id int, what string, note
 		return nil, pendingIfUnstored(err)
 	}
 	warnUnreached(cmd, revised.Reach)
-	return &revised.Action, nil
+	return &revised.Action, pendingIfLacking(revised.Reach, "repeat the command")
 }

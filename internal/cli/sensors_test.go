@@ -38,3 +38,13 @@ func TestOneSensorsFailureSkipsNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestARevocationThatAShardLacksExitsWithThreeAndNamesIt(t *testing.T) {
+	revoked := api.Revised{Action: api.Action{What: api.VerbRevoke, Subject: "the thief", RequestID: "r1"}, Reach: api.Reach{Lacking: []int{3, 4}}}
+	for _, args := range [][]string{{"sensors", "revoke", "7"}, {"tokens", "revoke", "eve"}} {
+		status, stdout, stderr := runAgainst(t, replying(http.StatusOK, revoked), args...)
+		if status != statusPending || !strings.Contains(stdout, revoked.Subject) || !strings.Contains(stderr, "shard 3-4 does not have it") {
+			t.Errorf("%v: status %d: %s%s", args, status, stdout, stderr)
+		}
+	}
+}

@@ -105,7 +105,7 @@ func revokeTokenCommand(find func() (client.Config, error), asJSON *bool) *cobra
 			return pendingIfUnstored(err)
 		}
 		warnUnreached(cmd, revised.Reach)
-		return printActions(cmd, *asJSON, []api.Action{revised.Action})
+		return errors.Join(printActions(cmd, *asJSON, []api.Action{revised.Action}), pendingIfLacking(revised.Reach, repeatOf(&revised.Action)))
 	})
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if isBuiltIn(args[0]) {

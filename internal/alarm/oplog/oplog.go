@@ -103,7 +103,20 @@ func (l *Log) FirstTry(a api.Action) (first *api.Action) {
 	return nil
 }
 
-// Query selects the actions of some shards, and every note: that is kept by one shard, whichever others it is about.
+// ShardsKeeping returns the shards that have recorded the action of a date with which an answer is kept.
+func (l *Log) ShardsKeeping(at api.Time, keptID string) (shards []int) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	l.entries[whole].AscendRange(&entry{Action: &api.Action{At: at}}, &entry{Action: &api.Action{At: at + 1}}, func(e *entry) bool {
+		if e.Kept == keptID {
+			shards = append(shards, e.shards...)
+		}
+		return true
+	})
+	return slices.Compact(slices.Sorted(slices.Values(shards)))
+}
+
+// Query selects the actions of some shards, and every note: that is not kept by every shard that it is about.
 type Query struct {
 	Shards func(shard int) bool
 	Window api.Window

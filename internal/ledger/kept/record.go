@@ -46,6 +46,8 @@ func TimeOf(id string) (api.Time, error) {
 // Order is what is to be kept.
 type Order struct {
 	Action api.Action
+	// Shards are those that log the action.
+	Shards []int
 	// Query is in its URL form.
 	Query string
 	// Taker is the control process that took the action.
@@ -166,6 +168,11 @@ func worth(k api.Kept) (n int) {
 		}
 	}
 	return n
+}
+
+// Better reports whether one description of an id is worth more than another.
+func Better(k, other api.Kept) bool {
+	return k.State != api.KeptMissing && (other.State == api.KeptMissing || worth(k) > worth(other))
 }
 
 func (e entry) beats(old entry) bool {

@@ -17,8 +17,8 @@ const (
 )
 
 // SocketShare returns how many connections one listener may hold, in a process that also keeps a
-// given number of links, of two sockets each. It is half of the files that are left, since each
-// caller may cause a call to another process.
+// given number of links, of two sockets each. It is half of the files that are left. The other
+// half is for the calls to other processes that its callers cause.
 func SocketShare(links int) int {
 	limit := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for a bad argument

@@ -12,11 +12,11 @@
 //
 // For each state: in brackets, what ends the refusal, and then what holds meanwhile.
 //
-//   - Has been stopped or paused (A storage node, or every other control process, has told it their revisions):
-//     After a pause, it keeps what only an operator may read from the built-in token too, for 16 s.
+//   - Has been stopped or paused (A storage node, or every process of its shard and those beside it, has told it
+//     their revisions): After a pause, it keeps what only an operator may read from the built-in token too, for 16 s.
 //   - Has a new disk or a copy of one, as after a wipe, a move or a restore, or has lost its revisions.json (Every
-//     other control process has given it their revisions, since the two may have confirmed one while storage was
-//     out): Its lists, rules and settings are marked Levee-Degraded. It takes a token that you add through it, until
+//     other replica of its shard has given it their revisions, since the two may have confirmed one while storage was
+//     out. Where shards have no replicas, that is every process): Its lists, rules and settings are marked Levee-Degraded. It takes a token that you add through it, until
 //     it restarts.
 //
 // # When a token ends
@@ -91,6 +91,8 @@
 //   - A command succeeds once its revision is on a control process's disk and a storage node's. While storage is
 //     out, two control processes' will do, except for a revocation, rules, a rotation or a rekey: those are then in
 //     force, but not confirmed. It names any control process that it did not reach.
+//   - A revocation, rules, a rotation or a rekey must also be held by every shard: on the disks of all its replicas, or
+//     of one and most of its storage nodes. Otherwise the command names the shards that lack it, and exits with 3.
 //   - A control process that reaches no other process refuses every change with 503. If it has kept running it still
 //     answers queries, even for a token that has been revoked meanwhile. It gives out the webhook's key only if it
 //     reaches every other control process, or else all its storage nodes and a process of each other shard.

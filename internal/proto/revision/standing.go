@@ -209,6 +209,14 @@ func (s *State) Disowns(by Bearer, at api.Time) bool {
 	return (by.Grant == ID{} || s.known[by.Grant]) && !s.Honours(&by, at-2*api.Time(clockSlack.Milliseconds()))
 }
 
+// HasEnded reports whether a token is known to be good no longer. One that is newer than this state has not ended.
+func (s *State) HasEnded(by Bearer) bool {
+	if by.Grant == (ID{}) {
+		return by.Generation < s.Rotated[by.Name].Generation
+	}
+	return s.known[by.Grant] && !s.good(by)
+}
+
 // good reports whether a token can be used now.
 func (s *State) good(by Bearer) bool {
 	if by.Grant == (ID{}) {

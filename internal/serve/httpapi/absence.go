@@ -100,8 +100,8 @@ func (s *Server) makeUpFor(absent uint64, again, mayGiveUp bool) bool {
 	return a.heard.Load() >= absent
 }
 
-// askAfterAbsence reports whether every other control process has told its revisions, or a storage node has. Some
-// control processes will not do, since they may have been away for as long.
+// askAfterAbsence reports whether a storage node has told its revisions, or every process of this shard and those beside it has.
+// Some of those will not do, since they may have been away for as long.
 func (s *Server) askAfterAbsence(answered func(roster.Time) bool) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), s.verdictPatience())
 	defer cancel()
@@ -115,7 +115,7 @@ func (s *Server) askAfterAbsence(answered func(roster.Time) bool) bool {
 			heard.Store(true)
 		}
 	})
-	if len(s.revisionSync.withAll(ctx)) == 0 {
+	if len(s.revisionSync.withEvery(ctx, s.peers.near())) == 0 {
 		heard.Store(true)
 	}
 	polling.Wait()

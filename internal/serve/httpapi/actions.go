@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/levee/api"
@@ -55,7 +56,11 @@ func (s *Server) findActions(c *call, scope listScope, only string) (found []*ap
 	for _, n := range scope.subregions {
 		asked[s.Plan.ShardOf(n)] = true
 	}
-	for _, n := range s.collectActions(c.Context(), c.client, scope.window.From) {
+	shards := s.shardsWithin(s.Plan.ShardSize, scope.subregions) // see shardsToFile
+	if scope.reserved {
+		shards = s.allShards() // as in collectRecords
+	}
+	for _, n := range s.collectFrom(c.Context(), c.client, shards, scope.window.From) {
 		if _, named := slices.BinarySearch(scope.subregions, n); named || !asked[s.Plan.ShardOf(n)] { // the others have notes
 			doubted = append(doubted, n)
 		}
@@ -97,8 +102,8 @@ func (s *Server) inSilentShards(c *call, asked []int) []int {
 		return shards
 	}
 	doubted := shardsOf(down)
-	if len(doubted) > 0 { // they may be back
-		ended := s.revisionSync.withEach(c.Context(), down)
+	if slices.ContainsFunc(asked, func(n int) bool { return doubted[s.Plan.ShardOf(n)] }) { // they may be back
+		ended := s.revisionSync.withEach(c.Context(), s.peers.othersThat(down))
 		doubted = shardsOf(func(index int) bool { return ended[index] != nil })
 	}
 	return slices.DeleteFunc(slices.Clone(asked), func(n int) bool { return !doubted[s.Plan.ShardOf(n)] })
@@ -121,8 +126,20 @@ func (s *Server) andRefilled(silent []int) []int {
 	return all
 }
 
-// readNote dates an operator's request, reads its body, and makes sure that its token is still good and the date right.
+// readNote is readChange for an action that goes in an office log. The twin is enough to check its token
+// with, since the action is withdrawn if that proves to have been revoked.
 func (s *Server) readNote(c *call, limit int64, note any) (taken roster.Time, err error) {
+	return s.readChange(c, limit, note, s.peers.twins())
+}
+
+// readRevision is readChange for a revision, which must be numbered after those of every process.
+func (s *Server) readRevision(c *call, limit int64, note any) (taken roster.Time, err error) {
+	return s.readChange(c, limit, note, s.peers.others())
+}
+
+// readChange dates an operator's request and reads its body. It makes sure that the date is right, and that
+// the token is still good as far as some other processes know.
+func (s *Server) readChange(c *call, limit int64, note any, others []int) (taken roster.Time, err error) {
 	if _, err := c.only(); err != nil {
 		return 0, err
 	}
@@ -133,7 +150,7 @@ func (s *Server) readNote(c *call, limit int64, note any) (taken roster.Time, er
 	if err := c.readJSON(limit, note); err != nil {
 		return 0, err
 	}
-	if err := s.authorize(c); err != nil {
+	if err := s.authorize(c, others); err != nil {
 		return 0, err
 	}
 	return s.checkDate(c, taken, began)
@@ -200,6 +217,17 @@ func (s *Server) record(c *call, a *api.Action, act func(now roster.Time, confir
 	}
 }
 
+// recordEach records an action in several places at once, and returns how far it has come in all of them.
+func recordEach[Place any](places []Place, record func(Place) (recorded, error)) (recorded, error) {
+	outcomes, failures := make([]recorded, len(places)), make([]error, len(places))
+	var recording sync.WaitGroup
+	for i, place := range places {
+		recording.Go(func() { outcomes[i], failures[i] = record(place) })
+	}
+	recording.Wait()
+	return recorded{Unstored: slices.Contains(outcomes, recorded{Unstored: true})}, cmp.Or(failures...)
+}
+
 type alarmAction struct {
 	Episode alarm.Episode
 	Action  api.Action
@@ -207,7 +235,7 @@ type alarmAction struct {
 }
 
 var shardAlarmAction = shardCall[alarmAction, recorded]{"alarm-action", func(s *Server, c *call, in alarmAction) (recorded, error) {
-	if err := s.owns(in.Episode.Subregion); err != nil {
+	if err := cmp.Or(s.owns(in.Episode.Subregion), s.refuseEnded(c, in.By)); err != nil {
 		return recorded{}, err
 	}
 	if !s.Node.Ready() && in.Action.What != api.VerbAck {
@@ -234,8 +262,11 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		if err != nil {
 			return err
 		}
-		unreachable := s.collectRecords(c.Context(), c.client)
-		members := s.alarmIndex().Named(id)
+		var seenIn []int
+		if note.Shown != nil {
+			seenIn = note.Shown.Affected
+		}
+		members, unreachable := s.collectAlarm(c, id, seenIn)
 		switch {
 		case len(members) == 0 && len(unreachable) > 0:
 			return problem(http.StatusServiceUnavailable, "alarm %q is not known here, and subregions %v are out of reach", id, api.Subregions(unreachable))
@@ -256,24 +287,16 @@ func actOnAlarm(what string) func(*Server, *call) error {
 				return err
 			}
 		}
-		s.keep(&action, kept.About(s.Plan, members, action.At), nil)
-		failures, outcomes := make(chan error, len(members)), make([]recorded, len(members))
-		for i, e := range members {
-			go func() {
-				var err error
-				outcomes[i], err = shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.peers.patience+confirmPatience, alarmAction{e.ToAnswer(), action, c.by})
-				failures <- err
-			}()
-		}
-		for range members {
-			err = cmp.Or(err, <-failures)
-		}
+		s.keep(&action, s.shardsWithin(0, recordedIn(members)), kept.About(s.Plan, members, action.At), nil)
+		outcome, err := recordEach(members, func(e alarm.Episode) (recorded, error) {
+			return shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.peers.patience+confirmPatience, alarmAction{e.ToAnswer(), action, c.by})
+		})
 		if err != nil {
 			return err
 		}
 		s.logAction(c, action)
 		logged := s.asLogged(action)
-		logged.AwaitsStorage = slices.Contains(outcomes, recorded{Unstored: true})
+		logged.AwaitsStorage = outcome.Unstored
 		logged.DateUnconfirmed = c.dateUnconfirmed
 		return c.writeJSON(http.StatusOK, &api.AlarmAction{Action: logged, Alarm: covered})
 	}
@@ -333,6 +356,9 @@ var shardSensorAction = shardCall[sensorAction, api.Action]{"sensor-action", fun
 	if err := s.readOrders(c, in.Sensor); err != nil {
 		return api.Action{}, err
 	}
+	if err := s.refuseEnded(c, in.By); err != nil {
+		return api.Action{}, err
+	}
 	outcome, err := s.record(c, &in.Action, func(now roster.Time, confirmed func()) error {
 		return s.Node.ActOnSensorInTurn(now, in.Sensor, &in.Action, in.By, confirmed)
 	})
@@ -368,7 +394,7 @@ func (s *Server) ownedHome(id roster.SensorID) (int, error) {
 
 func actOnSensor(what string) func(*Server, *call) error {
 	return func(s *Server, c *call) error {
-		in, err := s.readSensorAction(c, what)
+		in, err := s.readSensorAction(c, what, s.readNote)
 		if err != nil {
 			return err
 		}
@@ -378,7 +404,6 @@ func actOnSensor(what string) func(*Server, *call) error {
 		if err != nil {
 			return err
 		}
-		// A process of an earlier release returns nothing.
-		return s.confirm(c, cmp.Or(logged, in.Action))
+		return s.confirm(c, logged)
 	}
 }

@@ -12,7 +12,12 @@ func (s *Server) alarms(c *call) error {
 	if err != nil {
 		return err
 	}
-	unreachable := s.collectRecords(c.Context(), c.client)
+	var unreachable []int
+	if id == "" {
+		unreachable = s.collectAround(c, scope.subregions)
+	} else {
+		_, unreachable = s.collectAlarm(c, id, nil)
+	}
 	q := alarm.Query{Window: scope.window, ID: id, Page: scope.page}
 	if len(scope.subregions) < s.Plan.Subregions() {
 		q.Subregions = scope.subregions

@@ -228,7 +228,7 @@ func TestAProcessAsksTheShardsItselfIfItsHubFails(t *testing.T) {
 	cut := *w.servers[0].peers.clients()
 	broken := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	defer broken.Close()
-	cut.byShard = append(cut.byShard[:3:3], &peerShard{client: must(client.New(client.Config{Servers: []string{broken.URL}})), patience: time.Minute})
+	cut.byShard = append(cut.byShard[:3:3], &peerShard{crowdedFrom: 512, client: must(client.New(client.Config{Servers: []string{broken.URL}})), patience: time.Minute})
 	w.servers[0].peers.current.Store(&cut)
 	same("while only the hub is cut off from a shard", 0)
 	w.killed[0].Store(true)

@@ -15,13 +15,12 @@ import (
 	"example.com/levee/internal/shard/office"
 )
 
-// authorize comes before every change. It learns what other processes know, so that the
-// token is judged by that, and a revision is numbered after theirs. A process that reaches
-// no other cannot know that a token is good, and could not put the change on a second disk.
-func (s *Server) authorize(c *call) error {
-	controls := s.peers.states.all()
-	ended := s.revisionSync.withEach(c.Context(), func(index int) bool { return controls[index].State != api.ControlIsDown })
-	heard := slices.ContainsFunc(slices.Collect(maps.Values(ended)), func(err error) bool { return err == nil || errors.Is(err, errUnsaved) })
+// authorize comes before every change. It learns what some other processes know, so that the
+// token is judged by that, and a revision is numbered after theirs. If none of them answers, it asks over its links.
+// A process that reaches no other cannot know that a token is good, and could not put the change on a second disk.
+func (s *Server) authorize(c *call, others []int) error {
+	ended := s.revisionSync.withEach(c.Context(), s.peers.states.notDown(others))
+	heard := slices.ContainsFunc(slices.Collect(maps.Values(ended)), toldRevisions)
 	if !heard {
 		answered := s.Node.Poll(s.Now())
 		heard = c.await(s.peers.patience+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) })
@@ -30,6 +29,14 @@ func (s *Server) authorize(c *call) error {
 		return err
 	}
 	return problem(http.StatusServiceUnavailable, "control %d reaches no other process, so it cannot tell whether the token has been revoked: nothing was done, so ask another", s.Index)
+}
+
+// refuseEnded is for an action that another shard's process may have passed on, having missed the end of its token.
+func (s *Server) refuseEnded(c *call, by *revision.Bearer) error {
+	if by != nil && s.Node.Revisions.State().HasEnded(*by) {
+		return c.unauthorized()
+	}
+	return nil
 }
 
 // await polls done until it is true. It reports false if patience runs out or the caller hangs up

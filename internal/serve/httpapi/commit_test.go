@@ -79,7 +79,11 @@ func TestATokenThatIsRevokedWhileItsRequestArrivesChangesNothing(t *testing.T) {
 	w := newWorld(t, settled)
 	w.operator("dana")
 	for path, body := range changes {
-		for _, where := range []int{0, 3} {
+		places := []int{0, 1} // an action is checked with the twin, and a revision with everybody
+		if strings.HasSuffix(path, "/revoke") || strings.HasSuffix(path, "/add") || strings.HasSuffix(path, "/apply") {
+			places = append(places, 3)
+		}
+		for _, where := range places {
 			if status, reply := w.post(path, w.operator("eve"), body, func() { w.revokeAt(where, "eve") }); status != http.StatusUnauthorized {
 				t.Fatalf("%s, revoked at control %d: %d %s", path, where, status, reply)
 			}
@@ -199,7 +203,7 @@ func TestAProcessThatCannotSaveCanStillVouchForAToken(t *testing.T) {
 	w.kill(3)
 	fill(w.controls[1].Revisions)
 	w.reviseAt(1, "unsaved")
-	if err := w.servers[0].authorize(&call{Request: httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)}); err != nil {
+	if err := w.servers[0].authorize(&call{Request: httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)}, []int{1}); err != nil {
 		t.Error(err)
 	}
 }

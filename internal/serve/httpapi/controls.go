@@ -81,6 +81,13 @@ func (w *controlStates) isUp(index int) bool {
 	return w.states[index].State == api.ControlUp
 }
 
+// notDown returns those of some processes that are not known to be down.
+func (w *controlStates) notDown(controls []int) []int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(controls), func(index int) bool { return w.states[index].State == api.ControlIsDown })
+}
+
 func (w *controlStates) allDown(controls []int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()

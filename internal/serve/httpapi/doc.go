@@ -24,7 +24,8 @@
 //
 // # What a list may lack
 //
-// A list names what it may lack in unreachable. That includes subregions whose alarms and actions the process has
+// A list asks the shards that it names, and those beside them: see near.go. It names what it may lack of those in
+// unreachable. That includes subregions whose alarms and actions the process has
 // not compared with their holders, or with every replica, since the request arrived. So a subregion is named while a
 // replica and one of its holders, or two replicas, are out of reach. It is also named while one of its holders is
 // out of reach, if a replica has started since that was last read. And it is named while one replica is out of

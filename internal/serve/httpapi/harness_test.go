@@ -76,18 +76,18 @@ type world struct {
 	// disks are the control processes'.
 	disks []disk.Disk
 	// books has the revisions with which one next starts, if any.
-	books   [4]*revision.Book
+	books   []*revision.Book
 	servers []*Server
 	web     []*httptest.Server
-	killed  [4]atomic.Bool
+	killed  []atomic.Bool
 	// dead has the storage nodes that are cut off.
-	dead [subregions]atomic.Bool
+	dead []atomic.Bool
 	// hung has those that take no message, though their links stay up.
-	hung [subregions]atomic.Bool
+	hung []atomic.Bool
 	// grace is how much longer each control process waits for them, as if it were short of CPU.
-	grace [4]atomic.Int64
+	grace []atomic.Int64
 	// cut has the control processes that reach no storage node and no peer.
-	cut [4]atomic.Bool
+	cut []atomic.Bool
 	// apart keeps the control processes' links to each other down.
 	apart atomic.Bool
 	// twinsApart silently loses what the replicas of a shard send each other.
@@ -101,7 +101,7 @@ type world struct {
 	// strayed has strayingSensor report in subregion 6, and keeps that log's batches from control 3.
 	strayed atomic.Bool
 	// skew is how far each control process's clock is ahead.
-	skew [4]atomic.Int64
+	skew []atomic.Int64
 
 	// inquiries counts those on their way from control 0 to storage 0.
 	inquiries, mostInquiries atomic.Int32
@@ -253,8 +253,12 @@ func newWorldWith(t testing.TB, config roster.Config, age time.Duration, adjust 
 	w := &world{TB: t, plan: must(roster.NewPlan(config)), ring: authority.Ring()}
 	w.measure = w.measureUsual
 	w.clock.Store(int64(start))
-	public := authority.Public(roster.Span{Last: subregions - 1})
-	for i := range subregions {
+	controls, nodes := w.plan.Controls(), w.plan.Subregions()
+	w.books, w.killed, w.cut = make([]*revision.Book, controls), make([]atomic.Bool, controls), make([]atomic.Bool, controls)
+	w.grace, w.skew = make([]atomic.Int64, controls), make([]atomic.Int64, controls)
+	w.dead, w.hung = make([]atomic.Bool, nodes), make([]atomic.Bool, nodes)
+	public := authority.Public(roster.Span{Last: nodes - 1})
+	for i := range nodes {
 		w.storage = append(w.storage, must(storage.Open(start, storage.Options{
 			Plan: w.plan.Copy(), Index: i, Keys: authority.Storage(i), Public: public, Incarnation: signedlog.Incarnation(i + 1), Revisions: newBook(),
 			Disk: w.disk(func(pending uint64) { w.storage[i].Synced(w.now(), pending) }),

@@ -31,7 +31,7 @@ func (s *Server) importSalvage(c *call) error {
 	if err := c.readJSON(salvage.MaxPart, &part); err != nil {
 		return err
 	}
-	if err := s.authorize(c); err != nil {
+	if err := s.authorize(c, s.peers.others()); err != nil {
 		return err
 	}
 	segments, reply, err := salvage.Sifter{Plan: s.Plan.InForce(), Authority: s.Authority, Revisions: s.Node.Revisions, Now: s.Now()}.Sift(part)

@@ -25,12 +25,12 @@ func (s *Server) newKeeper() *keeper.Keeper {
 	return keeper.New(keeperHost{s}, kept.Store{Disk: s.Node.Disk}, kept.Signer{Key: s.Authority.Signer(), Control: s.Index}, s.Log)
 }
 
-// keep has an answer kept with an action that is about to be recorded. A repeat gets that of its first try, since the decision was made then.
-func (s *Server) keep(a *api.Action, q api.Query, shown *api.ShownAnswer) {
+// keep has an answer kept with an action that is about to be recorded by some shards. A repeat gets that of its first try, since the decision was made then.
+func (s *Server) keep(a *api.Action, shards []int, q api.Query, shown *api.ShownAnswer) {
 	if first := s.operatorLog().FirstTry(*a); first != nil {
 		a.Kept = first.Kept
 	} else {
-		s.keeper.Keep(a, q, shown)
+		s.keeper.Keep(a, shards, q, shown)
 	}
 }
 
@@ -64,11 +64,32 @@ func (h keeperHost) Ask(ctx context.Context, peer int, r keeper.Request) (reply 
 	return reply, err
 }
 
-// Peers puts the ready ones first. Among those the replicas come first, which stand at other sites, and then the next in turn.
-func (h keeperHost) Peers() (indexes []int, all bool) {
+// circleOf pairs the shards, and puts an odd last one with the pair before it. Growth parts it from them, and it keeps what it has.
+func circleOf(plan *roster.Plan, shard int) int { return min(shard/2, max(0, plan.Shards()/2-1)) }
+
+func (h keeperHost) Circles(shards []int) (indexes []int, all bool) {
+	plan := h.s.Plan
+	circles := map[int]bool{circleOf(plan, h.s.shard): true}
+	for _, shard := range shards {
+		circles[circleOf(plan, shard)] = true
+	}
+	return h.fittest(h.s.peers.othersThat(func(index int) bool { return circles[circleOf(plan, plan.Serves(index))] }))
+}
+
+func (h keeperHost) Others() (indexes []int, all bool) { return h.fittest(h.s.peers.others()) }
+
+func (h keeperHost) ShardsOf(id string) []int {
+	at, err := kept.TimeOf(id)
+	if err != nil {
+		return nil
+	}
+	return h.s.operatorLog().ShardsKeeping(at, id)
+}
+
+// fittest puts the ready ones first. Among those the replicas come first, which stand at other sites, and then the next in turn.
+func (h keeperHost) fittest(others []int) (indexes []int, all bool) {
 	s := h.s
-	others, states := s.peers.others(), s.peers.states.all()
-	indexes = slices.DeleteFunc(slices.Clone(others), func(i int) bool { return states[i].State == api.ControlIsDown })
+	indexes, states := s.peers.states.notDown(others), s.peers.states.all()
 	distance := func(i int) int {
 		d := (i - s.Index + len(states)) % len(states)
 		if s.Plan.Serves(i) != s.shard {

@@ -11,17 +11,37 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/kept"
 	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
 
-var shardNote = shardCall[api.Action, recorded]{"note", func(s *Server, c *call, a api.Action) (recorded, error) {
-	return s.record(c, &a, func(now roster.Time, confirmed func()) error {
-		s.Node.Note(now, a, confirmed)
+type noteAction struct {
+	Action api.Action
+	By     *revision.Bearer
+}
+
+var shardNote = shardCall[noteAction, recorded]{"note", func(s *Server, c *call, in noteAction) (recorded, error) {
+	if err := s.refuseEnded(c, in.By); err != nil {
+		return recorded{}, err
+	}
+	return s.record(c, &in.Action, func(now roster.Time, confirmed func()) error {
+		s.Node.Note(now, in.Action, confirmed)
 		return nil
 	})
 }}
 
-// note adds to the operator log: that of the shard which it is about, if it names a place.
+// shardsToFile returns the fewest shards whose logs bring a note into every list about one of its subregions.
+// A list reads the logs of the shards beside those that it names too.
+func (s *Server) shardsToFile(subregions []int) (shards []int) {
+	for _, shard := range s.shardsWithin(0, subregions) {
+		if len(shards) == 0 || shard > shards[len(shards)-1]+1 {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// note adds to the operator log: where it is about, or in this process's shard if it names no place.
 func (s *Server) note(c *call) error {
 	var note api.PlacedNote
 	taken, err := s.readNote(c, maxNote+kept.MaxTicket, &note)
@@ -31,26 +51,26 @@ func (s *Server) note(c *call) error {
 	if strings.TrimSpace(note.Comment) == "" {
 		return problem(http.StatusBadRequest, "the note is empty: put its text in comment")
 	}
-	subject, shard := "the levee", s.shard
+	subject, shards := "the levee", []int{s.shard}
 	var subregions api.Subregions
 	if note.Subregions != "" {
 		if subregions, err = s.parseSubregions(note.Subregions); err != nil {
 			return err
 		}
-		subject, shard = s.Plan.InForce().Stretches.Name(subregions), s.Plan.ShardOf(subregions[0])
+		subject, shards = s.Plan.InForce().Stretches.Name(subregions), s.shardsToFile(subregions)
 	}
 	action, err := c.newAction(taken, note.Note, api.VerbNote, subject)
 	if err != nil {
 		return err
 	}
 	if action.RequestID != "" {
-		s.collectRecords(c.Context(), c.client) // another shard may have its first try, and an answer that was kept with that
+		s.collectFrom(c.Context(), c.client, shards, 0) // for its first try, and an answer that was kept with that
 	}
 	switch {
 	case note.Keep != "" && note.Shown != nil, note.Ticket != "" && (note.Keep != "" || note.Shown != nil):
 		return problem(http.StatusBadRequest, "give only one of keep, ticket and shown. The note was not added")
 	case note.Ticket != "":
-		if err := s.keepServed(&action, note.Ticket); err != nil {
+		if err := s.keepServed(&action, shards, note.Ticket); err != nil {
 			return problem(http.StatusBadRequest, "ticket: %v. The note was not added", err)
 		}
 	case note.Keep != "":
@@ -62,15 +82,17 @@ func (s *Server) note(c *call) error {
 		if err != nil {
 			return problem(http.StatusBadRequest, "keep: %v. The note was not added", err)
 		}
-		s.keep(&action, q, nil)
+		s.keep(&action, shards, q, nil)
 	case note.Shown != nil:
 		q, err := s.shownQuery(*note.Shown)
 		if err != nil {
 			return problem(http.StatusBadRequest, "shown: %v. The note was not added", err)
 		}
-		s.keep(&action, q, &api.ShownAnswer{Label: note.Shown.Label, Had: note.Shown.Had})
+		s.keep(&action, shards, q, &api.ShownAnswer{Label: note.Shown.Label, Had: note.Shown.Had})
 	}
-	outcome, err := shardNote.on(s, c, shard, s.peers.patience+confirmPatience, action)
+	outcome, err := recordEach(shards, func(shard int) (recorded, error) {
+		return shardNote.on(s, c, shard, s.peers.patience+confirmPatience, noteAction{action, c.by})
+	})
 	if err != nil {
 		return err
 	}

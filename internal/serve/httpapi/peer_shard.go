@@ -40,8 +40,10 @@ type peerShard struct {
 	client   *client.Client
 	replicas []*client.Client
 	// spare is like client, with connections that a crowd cannot take. See clientFor.
-	spare    *client.Client
-	patience time.Duration
+	spare *client.Client
+	// crowdedFrom is well under the connections that a client keeps to one server. Further calls wait for one, in order of arrival.
+	crowdedFrom int
+	patience    time.Duration
 	// shortOfCPU, if set, reports whether this process is.
 	shortOfCPU func() bool
 
@@ -111,14 +113,11 @@ func (p *peerShard) post(ctx context.Context, path string, body []byte) (*client
 	return nil, err
 }
 
-// crowdedCalls is well under the connections that a client keeps to one server. Further calls wait for one, in order of arrival.
-const crowdedCalls = 512
-
 // clientFor keeps actions and the calls of those on duty out of that queue. Without a
 // crowd all share one client, since that knows best which replica answers.
 func (p *peerShard) clientFor(path string) *client.Client {
 	p.mu.Lock()
-	crowded := len(p.calls) > crowdedCalls
+	crowded := len(p.calls) > p.crowdedFrom
 	p.mu.Unlock()
 	if crowded && (forDuty(path) || slices.Contains(shardOrders, callName(path))) {
 		return p.spare

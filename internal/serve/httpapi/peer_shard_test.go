@@ -17,7 +17,7 @@ import (
 )
 
 func shardAt(patience time.Duration, replicas ...*httptest.Server) *peerShard {
-	p, all := &peerShard{patience: patience}, client.Config{}
+	p, all := &peerShard{patience: patience, crowdedFrom: 512}, client.Config{}
 	for _, r := range replicas {
 		all.Servers = append(all.Servers, r.URL)
 		p.replicas = append(p.replicas, must(client.New(client.Config{Servers: []string{r.URL}})))

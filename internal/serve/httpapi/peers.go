@@ -32,6 +32,8 @@ type peers struct {
 	// request: enough for one to hang and the next to wait out a storage node.
 	patience  time.Duration
 	addresses func() []string
+	// files is how many connections it may have to all the others together, streams apart.
+	files int
 	// identity is shown to the others. Without one, token is.
 	identity *transport.Identity
 	token    string
@@ -57,7 +59,7 @@ func newPeers(o *Options) *peers {
 	return &peers{
 		plan: o.Plan, index: o.Index, shard: o.Plan.Serves(o.Index), patience: time.Duration(o.Plan.Replicas+1) * o.Plan.Deadline,
 		addresses: o.ControlURLs, identity: o.Identity, token: o.Token, certified: o.OwnCertificate != nil && !o.SharedCertificate, ca: o.CA,
-		states: newControlStates(o.Plan.Controls()), log: o.Log,
+		states: newControlStates(o.Plan.Controls()), log: o.Log, files: transport.SocketShare(o.Plan.Followed(o.Index).Len()),
 	}
 }
 
@@ -104,8 +106,9 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 			return nil, err
 		}
 	}
+	most := p.poolSize()
 	dial := func(patience time.Duration, indexes ...int) (*client.Client, error) {
-		some := client.Config{Token: config.Token, CA: config.CA, Era: config.Era, Patience: patience, NoProxy: true}
+		some := client.Config{Token: config.Token, CA: config.CA, Era: config.Era, Patience: patience, NoProxy: true, MaxConnections: most}
 		for _, i := range indexes {
 			some.Servers = append(some.Servers, config.Servers[i])
 			if p.certified {
@@ -133,7 +136,7 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 		for r := range p.plan.Replicas {
 			replicas = append(replicas, p.plan.ReplicasOf(shard)[(p.plan.Rank(p.index)+r)%p.plan.Replicas])
 		}
-		other := &peerShard{patience: p.patience, shortOfCPU: p.shortOfCPU}
+		other := &peerShard{patience: p.patience, crowdedFrom: most / 2, shortOfCPU: p.shortOfCPU}
 		for _, c := range []**client.Client{&other.client, &other.spare} {
 			if *c, err = dial(p.plan.Deadline+25*time.Millisecond, replicas...); err != nil {
 				return nil, err
@@ -145,6 +148,12 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 		}
 	}
 	return all, nil
+}
+
+// poolSize shares the files among the pools, so that no crowd of wide requests can take those that the store needs.
+func (p *peers) poolSize() int {
+	const poolsEach, least, most = 3, 2, 1024 // a process has its own client, and its shard's two
+	return min(max(p.files/(poolsEach*p.plan.Controls()), least), most)
 }
 
 func (all *clients) close() {
@@ -169,6 +178,29 @@ func (p *peers) others() (indexes []int) {
 		}
 	}
 	return indexes
+}
+
+// othersThat returns those of others that pass a test.
+func (p *peers) othersThat(pass func(index int) bool) []int {
+	return slices.DeleteFunc(p.others(), func(index int) bool { return !pass(index) })
+}
+
+// twins returns the shard's other replicas.
+func (p *peers) twins() []int {
+	return p.othersThat(func(index int) bool { return p.plan.Serves(index) == p.shard })
+}
+
+// partners returns those whose disks can confirm a revision with this one's: its twins, or all where shards have no replicas.
+func (p *peers) partners() []int {
+	return p.othersThat(func(index int) bool { return p.plan.ConfirmTogether(p.index, index) })
+}
+
+// near returns the partners, and the processes of the shards beside this one.
+func (p *peers) near() []int {
+	return p.othersThat(func(index int) bool {
+		apart := p.plan.Serves(index) - p.shard
+		return apart == -1 || apart == 1 || p.plan.ConfirmTogether(p.index, index)
+	})
 }
 
 // markedReply is an out for askShard that also takes whether the reply is degraded.

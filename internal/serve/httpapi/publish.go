@@ -44,9 +44,19 @@ func (s *Server) publish(c *call) (api.Reach, error) {
 // publishToStorage is publish for a revocation or rules, which two control disks cannot confirm. If one of
 // those were wiped or rolled back while the other was down, it would let a thief in or miss a flood.
 func (s *Server) publishToStorage(c *call) (api.Reach, error) {
-	reach, err := s.publish(c)
+	reach, err := s.publishToShards(c)
 	if err == nil && reach.Unstored {
 		return reach, unstored()
+	}
+	return reach, err
+}
+
+// publishToShards is publish, and also finds the shards that do not come to hold the revisions.
+func (s *Server) publishToShards(c *call) (api.Reach, error) {
+	state := s.Node.Revisions.State()
+	reach, err := s.publish(c)
+	if err == nil {
+		reach.Lacking = s.shardsLacking(c, state, reach.Unreached)
 	}
 	return reach, err
 }

@@ -10,8 +10,8 @@ import (
 	"example.com/levee/internal/proto/revision"
 )
 
-// A process that has lost its disk may have confirmed a revocation with another, while storage was out. Until every
-// other has given it its revisions, it cannot know which named tokens are good. The built-in ones go on, so that a flood
+// A process that has lost its disk may have confirmed a revocation with a partner, while storage was out. Until every
+// partner has given it its revisions, it cannot know which named tokens are good. The built-in ones go on, so that a flood
 // can still be seen: their ends are confirmed only once storage has them.
 
 // refill is what the process knows about that.
@@ -28,7 +28,7 @@ func (s *Server) unheardSinceLoss() []int {
 		s.refill.over.Store(true)
 		return nil
 	}
-	return s.peers.states.unexchanged(s.peers.others())
+	return s.peers.states.unexchanged(s.peers.partners())
 }
 
 // exchangeWith runs an exchange of revisions, and counts it towards the refill. It returns what the other now has, or nil.
@@ -37,8 +37,8 @@ func (s *Server) exchangeWith(ctx context.Context, index int) *revision.State {
 	if refusal := asProblem(err); err == nil || refusal != nil && refusal.Status == http.StatusUnauthorized {
 		s.webhookAddress.refused.Store(err != nil)
 	}
-	if shared != nil && s.peers.states.noteExchange(index, s.peers.others()) {
-		s.Node.ExchangedWithAll()
+	if shared != nil && s.peers.states.noteExchange(index, s.peers.partners()) {
+		s.Node.ExchangedWithPartners()
 	}
 	return shared
 }
@@ -54,11 +54,8 @@ func (s *Server) checkAfterLoss(c *call) error {
 	ctx, cancel := context.WithTimeout(c.Context(), s.Plan.Deadline)
 	defer cancel()
 	var asking sync.WaitGroup
-	controls := s.peers.states.all()
-	for _, index := range s.unheardSinceLoss() {
-		if controls[index].State != api.ControlIsDown {
-			asking.Go(func() { s.exchangeWith(ctx, index) })
-		}
+	for _, index := range s.peers.states.notDown(s.unheardSinceLoss()) {
+		asking.Go(func() { s.exchangeWith(ctx, index) })
 	}
 	asking.Wait()
 	unheard := s.unheardSinceLoss()

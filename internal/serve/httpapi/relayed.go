@@ -14,7 +14,6 @@ import (
 	"example.com/levee/internal/alarm/oplog"
 	"example.com/levee/internal/gateway/bulletin"
 	"example.com/levee/internal/gateway/mirror"
-	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/serve/admit"
 )
 
@@ -144,10 +143,9 @@ func (s *Server) presentDoubts() []int {
 	return s.Node.RecordsInDoubt(slices.Collect(s.Plan.Owned(s.Index).All))
 }
 
-// collectRecords asks every other shard for its news, since an incident or a note may reach any distance.
-// It returns the subregions whose shards did not answer, or may lack some records.
+// collectRecords is collectFrom for every shard. It is for what is saved or signed, which must have the notes of any distance.
 func (s *Server) collectRecords(ctx context.Context, who admit.Client) (unreachable []int) {
-	return s.collectActions(ctx, who, 0)
+	return s.collectFrom(ctx, who, s.allShards(), 0)
 }
 
 // shardDoubts is what one shard may lack: see mirror.News.
@@ -156,18 +154,17 @@ type shardDoubts struct {
 	sureSince  api.Time
 }
 
-// collectActions is collectRecords for a caller that needs only the actions after a date.
-func (s *Server) collectActions(ctx context.Context, who admit.Client, after api.Time) (unreachable []int) {
-	all := api.Span(0, s.Plan.Subregions()-1)
-	doubts, err := together(ctx, s, &s.lists.records, who, all, func(c *call) []shardDoubts { return s.askForRecords(c.Context(), c.client) })
+// collectFrom asks some shards, which are ascending, for their news. It returns the subregions of those that did not
+// answer, or may lack some records. A caller that needs only the actions after a date gives that.
+func (s *Server) collectFrom(ctx context.Context, who admit.Client, shards []int, after api.Time) (unreachable []int) {
+	all := s.subregionsOf(shards...)
+	doubts, err := together(ctx, s, &s.lists.records, who, all, func(c *call) []shardDoubts { return s.askForRecords(c.Context(), c.client, shards) })
 	if err != nil {
 		return all
 	}
-	var own shardDoubts
-	own.subregions, own.sureSince = s.ownDoubts(s.lookFor(ctx))
-	for shard, d := range doubts {
-		if shard == s.shard {
-			d = own
+	for i, d := range doubts {
+		if shards[i] == s.shard {
+			d.subregions, d.sureSince = s.ownDoubts(s.lookFor(ctx))
 		}
 		if d.sureSince == 0 || after < d.sureSince {
 			unreachable = append(unreachable, d.subregions...)
@@ -176,22 +173,24 @@ func (s *Server) collectActions(ctx context.Context, who admit.Client, after api
 	return unreachable
 }
 
-// askForRecords returns the doubts of the other shards, by shard.
-func (s *Server) askForRecords(ctx context.Context, who admit.Client) []shardDoubts {
-	shards := query.Split(s.Plan, api.Span(0, s.Plan.Subregions()-1))
+// askForRecords returns the doubts of each of some shards, but for this process's own.
+func (s *Server) askForRecords(ctx context.Context, who admit.Client, shards []int) []shardDoubts {
+	var unchanged map[int]bool
+	if len(shards) == s.Plan.Shards() { // the hub asks them all
+		unchanged = s.unchanged(ctx, who)
+	}
 	lacking := make([]shardDoubts, len(shards))
 	var asking sync.WaitGroup
-	unchanged := s.unchanged(ctx, who)
-	for i, sh := range shards {
-		if sh.Shard == s.shard || unchanged[sh.Shard] {
+	for i, shard := range shards {
+		if shard == s.shard || unchanged[shard] {
 			continue
 		}
 		asking.Go(func() {
-			if news, err := s.readShard(ctx, shardRecords, who, sh.Shard); err != nil {
-				lacking[i].subregions = sh.Subregions
+			if news, err := s.readShard(ctx, shardRecords, who, shard); err != nil {
+				lacking[i].subregions = s.subregionsOf(shard)
 			} else {
-				lacking[i] = shardDoubts{among(sh.Subregions, news.Doubted), news.SureSince}
-				s.readOtherReplicas(ctx, who, sh.Shard, &news)
+				lacking[i] = shardDoubts{among(s.subregionsOf(shard), news.Doubted), news.SureSince}
+				s.readOtherReplicas(ctx, who, shard, &news)
 			}
 		})
 	}

@@ -39,7 +39,7 @@ func loneRecords(t *testing.T) (w *world, shows func() (alarm *api.Alarm, note b
 	relay := w.servers[0]
 	both := relay.peers.clients()
 	only := *both
-	only.byShard = []*peerShard{nil, {client: both.byIndex[2], patience: relay.peers.patience}}
+	only.byShard = []*peerShard{nil, {crowdedFrom: 512, client: both.byIndex[2], patience: relay.peers.patience}}
 	relay.peers.current.Store(&only)
 	defer relay.peers.current.Store(both)
 	w.eventually("control 0 shows what control 2 alone has", func() bool {
@@ -99,7 +99,7 @@ func TestARelayKeepsUpWithAReplicaThatIsCutOff(t *testing.T) {
 	w, _ := loneRecords(t)
 	relay := w.servers[0]
 	other := *relay.peers.clients()
-	other.byShard = []*peerShard{nil, {client: other.byIndex[3], patience: relay.peers.patience}}
+	other.byShard = []*peerShard{nil, {crowdedFrom: 512, client: other.byIndex[3], patience: relay.peers.patience}}
 	relay.peers.current.Store(&other)
 	w.later(func() {
 		retire := api.Note{Comment: "later"}.Action(w.now().Stamp(), api.VerbRetire, "sensor 262")

@@ -67,21 +67,18 @@ func (r revisionSync) sendNote(ctx context.Context, index int, note *revision.No
 	return theirs, r.add(theirs.Revisions)
 }
 
-// withEach runs an exchange with each wanted process, all at once, and returns each one's error by
-// index.
-func (r revisionSync) withEach(ctx context.Context, wanted func(index int) bool) map[int]error {
+// withEach runs an exchange with each of some processes, all at once, and returns each one's error by index.
+func (r revisionSync) withEach(ctx context.Context, others []int) map[int]error {
 	ended := map[int]error{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for _, index := range r.peers.others() {
-		if wanted(index) {
-			asking.Go(func() {
-				_, err := r.with(ctx, index)
-				mu.Lock()
-				defer mu.Unlock()
-				ended[index] = err
-			})
-		}
+	for _, index := range others {
+		asking.Go(func() {
+			_, err := r.with(ctx, index)
+			mu.Lock()
+			defer mu.Unlock()
+			ended[index] = err
+		})
 	}
 	asking.Wait()
 	return ended
@@ -119,10 +116,14 @@ func (r revisionSync) anySays(ctx context.Context, test func(theirs *revision.No
 	return passed.Load()
 }
 
-// withAll runs an exchange with every other process, and returns those that did not put the revisions
-// on disk.
+// withAll is withEvery for all the other processes.
 func (r revisionSync) withAll(ctx context.Context) (unreached []int) {
-	ended := r.withEach(ctx, func(int) bool { return true })
+	return r.withEvery(ctx, r.peers.others())
+}
+
+// withEvery runs an exchange with some processes, and returns those that did not put the revisions on disk.
+func (r revisionSync) withEvery(ctx context.Context, others []int) (unreached []int) {
+	ended := r.withEach(ctx, others)
 	maps.DeleteFunc(ended, func(_ int, err error) bool { return err == nil })
 	return slices.Sorted(maps.Keys(ended))
 }

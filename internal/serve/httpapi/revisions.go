@@ -65,7 +65,7 @@ func (s *Server) takeRevisions(c *call) error {
 	if err := s.revisionSync.add(given.Revisions); err != nil {
 		return badRequest(err)
 	}
-	reach, err := s.publish(c)
+	reach, err := s.publishToShards(c)
 	if err != nil {
 		return err
 	}

@@ -109,7 +109,7 @@ func TestAChangeDoesNotAskAProcessThatIsKnownToBeDown(t *testing.T) {
 	p := newTap(t, func(*tap, http.ResponseWriter) bool { return false })
 	s := p.servers[0]
 	s.peers.states.states[1].State = api.ControlIsDown
-	if err := s.authorize(&call{Request: httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)}); err != nil || p.calls.Load() > 0 {
+	if err := s.authorize(&call{Request: httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)}, s.peers.others()); err != nil || p.calls.Load() > 0 {
 		t.Errorf("it is asked %d times: %v", p.calls.Load(), err)
 	}
 }

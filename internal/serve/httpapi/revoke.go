@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 )
 
 var shardRevoke = shardCall[sensorAction, api.Revised]{"revoke", func(s *Server, c *call, in sensorAction) (revised api.Revised, err error) {
@@ -38,7 +39,7 @@ var shardRevoke = shardCall[sensorAction, api.Revised]{"revoke", func(s *Server,
 }}
 
 func (s *Server) revokeSensor(c *call) error {
-	in, err := s.readSensorAction(c, api.VerbRevoke)
+	in, err := s.readSensorAction(c, api.VerbRevoke, s.readRevision)
 	if err != nil {
 		return err
 	}
@@ -52,13 +53,13 @@ func (s *Server) revokeSensor(c *call) error {
 }
 
 // readSensorAction reads an operator's request about the sensor in the path.
-func (s *Server) readSensorAction(c *call, what string) (in sensorAction, err error) {
+func (s *Server) readSensorAction(c *call, what string, read func(*call, int64, any) (roster.Time, error)) (in sensorAction, err error) {
 	in.Sensor, err = s.sensor(c.PathValue("id"))
 	if err != nil {
 		return in, err
 	}
 	var note api.Note
-	taken, err := s.readNote(c, maxNote, &note)
+	taken, err := read(c, maxNote, &note)
 	if err == nil {
 		in.Action, err = c.newAction(taken, note, what, string(message.SensorName(in.Sensor)))
 	}

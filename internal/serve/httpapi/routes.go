@@ -132,6 +132,7 @@ var privateRoutes = []route{
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", keptPath, operator, false, (*Server).exchangeKept},
 	{"POST", bulletinPath, operator, false, (*Server).postBulletin},
+	{"POST", storedPath, operator, false, (*Server).sayIfStored},
 	{"POST", exchangePath, operator, false, (*Server).exchange},
 	{"POST", revision.CanvassPath, operator, false, (*Server).vote},
 	{"POST", revision.ProposePath, operator, false, (*Server).takeProposal},

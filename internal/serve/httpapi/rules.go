@@ -24,7 +24,7 @@ func (s *Server) rules(c *call) error {
 
 func (s *Server) applyRules(c *call) error {
 	var change api.RulesChange
-	taken, err := s.readNote(c, maxRulesBody, &change)
+	taken, err := s.readRevision(c, maxRulesBody, &change)
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ func (s *Server) webhookSecret(c *call) error {
 func (s *Server) authorizeKey(c *call) error {
 	var silent []int
 	shards := map[int]bool{}
-	for index, err := range s.revisionSync.withEach(c.Context(), func(int) bool { return true }) {
+	for index, err := range s.revisionSync.withEach(c.Context(), s.peers.others()) {
 		if !toldRevisions(err) {
 			silent, shards[s.Plan.Serves(index)] = append(silent, index), true
 		}

@@ -150,6 +150,7 @@ func New(o Options) (*Server, error) {
 	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
 	s.batches = batches{waitPerShard: waitPerShard, longestWait: longestWait, alone: map[string]time.Time{}}
 	s.batches.lanes.Run, s.lists.records.Run, s.lists.nodes.Run = s.runBatch, askOnce[[]shardDoubts], askOnce[nodeList]
+	s.lists.glances.Run, s.lists.farPatience = askOnce[error], farPatience
 	s.lists.tallying = tallying{rounds: listLanes[tallies]{Run: askOnce[tallies], Rests: true}, from: tallyFrom, patience: watermarkPatience}
 	s.peers = newPeers(&s.Options)
 	s.peers.shortOfCPU = s.shedder.Shedding

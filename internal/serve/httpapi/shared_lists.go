@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"slices"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/gateway/convoy"
@@ -14,6 +15,9 @@ type sharedLists struct {
 	records  listLanes[[]shardDoubts]
 	nodes    listLanes[nodeList]
 	tallying tallying
+	glances  listLanes[error]
+	// farPatience is the constant, which tests raise.
+	farPatience time.Duration
 }
 
 type listLanes[Out any] = convoy.Lanes[lane, func(*call) Out, Out]

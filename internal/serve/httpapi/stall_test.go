@@ -77,7 +77,7 @@ func TestAnActionThatAnotherShardHasGivenUpNeverReachesAStalledProcess(t *testin
 			body, _ := io.ReadAll(r.Body)
 			got <- body
 		}))
-		shard := &peerShard{client: must(client.New(client.Config{Servers: []string{stalled.URL}, Token: operatorToken})), patience: time.Hour}
+		shard := &peerShard{crowdedFrom: 1, client: must(client.New(client.Config{Servers: []string{stalled.URL}, Token: operatorToken})), patience: time.Hour}
 		_, err := shard.post(ctx, shardCall[int, int]{name: name}.path(admit.Client{}), []byte("{}"))
 		close(resume)
 		if body := <-got; err == nil || len(body) > 0 {

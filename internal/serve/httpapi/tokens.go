@@ -75,7 +75,7 @@ func newToken(r *api.TokenRequest) (t revision.Token, secret string, err error) 
 
 func (s *Server) addToken(c *call) error {
 	var r api.TokenRequest
-	taken, err := s.readNote(c, maxNote, &r)
+	taken, err := s.readRevision(c, maxNote, &r)
 	if err != nil {
 		return err
 	}
@@ -126,7 +126,7 @@ func (s *Server) grant(c *call, token revision.Token, action api.Action) (revisi
 
 func (s *Server) revokeToken(c *call) error {
 	var note api.Note
-	taken, err := s.readNote(c, maxNote, &note)
+	taken, err := s.readRevision(c, maxNote, &note)
 	if err != nil {
 		return err
 	}

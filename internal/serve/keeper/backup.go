@@ -23,13 +23,14 @@ func (k *Keeper) CatchUp(ctx context.Context, actions []api.Action) (whole bool)
 
 // HasAll is CatchUp for a store that is to stand in for one that no process has any more. So no answer counts as had that may be there.
 func (k *Keeper) HasAll(ctx context.Context, actions []api.Action) bool {
-	return k.CatchUp(ctx, actions) && !slices.ContainsFunc(append(api.KeptIDs(actions), k.store.Summaries()...), k.mayBeElsewhere)
+	return k.CatchUp(ctx, actions) && !slices.ContainsFunc(append(api.KeptIDs(actions), k.store.Summaries()...), k.mayLack)
 }
 
-// mayBeElsewhere is lacks, but for an answer that its taker says it could not keep. A stand-in that had kept it would have
+func (k *Keeper) mayLack(id string) bool { return mayBeElsewhere(k.store.Describe(id)) }
+
+// mayBeElsewhere is true of an answer without entries, unless its taker says that it could not keep it. A stand-in that had kept it would have
 // filed a summary, which replaces that word. A stand-in's own failure says nothing of what the taker has.
-func (k *Keeper) mayBeElsewhere(id string) bool {
-	about := k.store.Describe(id)
+func mayBeElsewhere(about api.Kept) bool {
 	return !about.State.HasEntries() && (about.State != api.KeptFailed || about.StandIn)
 }
 
@@ -39,9 +40,20 @@ const mostSought = 10_000
 // obtain reports whether the store has all that any process has under some ids. It waits for those that are being taken.
 func (k *Keeper) obtain(ctx context.Context, ids []string) bool {
 	for {
-		all, sure := k.Describe(ctx, ids)
-		if !slices.ContainsFunc(all, func(about api.Kept) bool { return about.State == api.KeptTaking }) {
-			return sure || !slices.ContainsFunc(ids, k.mayBeElsewhere)
+		finds, sure := k.search(ctx, ids)
+		byHolder, taking := map[int][]string{}, false
+		for id, f := range finds {
+			byHolder[f.holder] = append(byHolder[f.holder], id)
+			taking = taking || f.taking && hasNoEntries(f)
+		}
+		delete(byHolder, k.signer.Control)
+		fetched := true
+		for holder, some := range byHolder {
+			_, err := k.fetch(ctx, holder, some)
+			fetched = fetched && err == nil
+		}
+		if fetched && !taking {
+			return sure || !slices.ContainsFunc(ids, k.mayLack)
 		}
 		if sleep(ctx, pause); ctx.Err() != nil {
 			return false

@@ -1,4 +1,7 @@
-// Package keeper takes the answers that are kept with operators' actions, and has every control process hold them all.
+// Package keeper takes the answers that are kept with operators' actions, and has a few control processes hold each.
+//
+// A circle is the processes of two or three shards side by side, which compare their stores. An answer is held by the circle
+// of each shard that logs its action, and by that of the process which took it. So it outlasts the loss of a whole shard.
 //
 // Invariants:
 //   - Keep returns at once and cannot fail.
@@ -31,8 +34,13 @@ type Host interface {
 	Answer(ctx context.Context, o kept.Order, use func(*api.Answer)) error
 	// Put stores a checked record. With file, its head also goes to storage.
 	Put(r kept.Record, file bool)
-	// Peers returns the other control processes that are not known to be down, the fittest to stand in first, and whether those are all.
-	Peers() (indexes []int, all bool)
+	// Circles returns the other processes of this one's circle, and those of some shards' circles. It leaves out any that is
+	// known to be down, and reports whether there is none such. The fittest to stand in comes first.
+	Circles(shards []int) (indexes []int, all bool)
+	// Others is Circles for every shard.
+	Others() (indexes []int, all bool)
+	// ShardsOf returns those that are known to log the action with which an answer is kept.
+	ShardsOf(id string) []int
 	// Ask has another process Serve a request.
 	Ask(ctx context.Context, peer int, r Request) (Reply, error)
 }
@@ -89,12 +97,12 @@ var readable = strings.NewReplacer("%3A", ":", "%2C", ",")
 
 func queryText(q api.Query) string { return readable.Replace(q.Values().Encode()) }
 
-// Keep begins to take the answer for an action that is about to be recorded, and gives the action its id. shown may be nil.
-func (k *Keeper) Keep(a *api.Action, q api.Query, shown *api.ShownAnswer) {
+// Keep begins to take the answer for an action that is about to be recorded by some shards, and gives the action its id. shown may be nil.
+func (k *Keeper) Keep(a *api.Action, shards []int, q api.Query, shown *api.ShownAnswer) {
 	a.Kept = kept.IDOf(*a)
-	o := kept.Order{Action: *a, Query: queryText(q), Taker: k.signer.Control, Shown: shown}
+	o := kept.Order{Action: *a, Shards: shards, Query: queryText(q), Taker: k.signer.Control, Shown: shown}
 	k.begin(o)
-	if peers, _ := k.host.Peers(); len(peers) > 0 {
+	if peers, _ := k.host.Circles(nil); len(peers) > 0 {
 		k.send(peers[0], Request{Orders: []kept.Order{o}})
 	}
 }
@@ -109,7 +117,7 @@ func (k *Keeper) begin(o kept.Order) {
 	k.taking[id] = done
 	go func() {
 		if r := k.take(o); o.Taker == k.signer.Control || answered(r) && !k.takerKeeps(o) {
-			k.publish(r)
+			k.publish(r, o.Shards)
 		}
 		k.mu.Lock()
 		defer k.mu.Unlock()
@@ -195,8 +203,8 @@ func (k *Keeper) takerKeeps(o kept.Order) bool {
 	return has()
 }
 
-func (k *Keeper) publish(r kept.Record) {
-	peers, _ := k.host.Peers()
+func (k *Keeper) publish(r kept.Record, shards []int) {
+	peers, _ := k.host.Circles(shards)
 	for _, peer := range peers {
 		k.send(peer, Request{Records: []kept.Record{r}})
 	}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,9 @@ type process struct {
 	out, refusing, shedding atomic.Bool
 	queryTime               atomic.Int64
 	keeper                  atomic.Pointer[Keeper]
+	// logged, of the first process, has the shard of each id whose action all have heard of. questions counts the searches that have come.
+	logged    sync.Map
+	questions atomic.Int32
 }
 
 // life is one start of a process.
@@ -70,7 +74,7 @@ func (p *process) kill() disk.Disk {
 
 func (p *process) act(subject any) string {
 	a := api.Action{At: api.TimeOf(time.Now()), Subject: fmt.Sprint(subject)}
-	p.keeper.Load().Keep(&a, api.Query{}, nil)
+	p.keeper.Load().Keep(&a, []int{p.index}, api.Query{}, nil)
 	return a.Kept
 }
 
@@ -102,15 +106,35 @@ func (l *life) Put(r kept.Record, _ bool) {
 	}
 }
 
-func (l *life) Peers() (others []int, all bool) {
+// Each process is a shard of its own, and a circle has circleSize of them.
+const circleSize = 4
+
+func (l *life) Circles(shards []int) (others []int, all bool) {
+	others, all = l.Others()
+	return slices.DeleteFunc(others, func(other int) bool {
+		return !slices.ContainsFunc(append([]int{l.index}, shards...), func(shard int) bool { return shard/circleSize == other/circleSize })
+	}), all
+}
+
+func (l *life) Others() (others []int, all bool) {
 	for i := range len(l.all) - 1 {
 		others = append(others, (l.index+1+i)%len(l.all))
 	}
 	return others, true
 }
 
+func (l *life) ShardsOf(id string) []int {
+	if shard, logged := l.all[0].logged.Load(id); logged {
+		return []int{shard.(int)}
+	}
+	return nil
+}
+
 func (l *life) Ask(_ context.Context, peer int, r Request) (Reply, error) {
 	sent := !l.out.Load()
+	if r.Describe != nil {
+		l.all[peer].questions.Add(1)
+	}
 	if time.Sleep(20 * time.Millisecond); !sent || l.all[peer].out.Load() {
 		return Reply{}, errors.New("no route")
 	}

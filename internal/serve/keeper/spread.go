@@ -6,10 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/ledger/kept"
 )
 
-// A new record is sent to every process once. Whatever that misses is found by comparing the stores' contents.
+// A new record is sent once to each process that is to hold it. Whatever that misses is found by comparing the stores of a circle.
 
 const (
 	compareEvery = 5 * time.Second
@@ -26,14 +27,17 @@ type Request struct {
 	Records []kept.Record `json:",omitempty"`
 	// Want asks for the records of some ids, and Under for the digests below some prefixes.
 	Want, Under []string `json:",omitempty"`
+	// Describe asks what there is under some ids, without their records.
+	Describe []string `json:",omitempty"`
 	// Gather, from the root, has it fetch all that it lacks from the others.
 	Gather bool `json:",omitempty"`
 }
 
-// Reply answers Want and Under.
+// Reply answers Want, Describe and Under.
 type Reply struct {
 	Records []kept.Record `json:",omitempty"`
-	// Taking are the wanted ids that are in progress, and Rest those that did not fit.
+	About   []api.Kept    `json:",omitempty"`
+	// Taking are the ids asked for that are in progress, and Rest the wanted ones that did not fit.
 	Taking, Rest []string     `json:",omitempty"`
 	Digests      kept.Digests `json:",omitempty"`
 	// Whole answers Gather: the process has caught up, and lacks no answer that the office logs name.
@@ -48,17 +52,22 @@ func (k *Keeper) Serve(r Request) (Reply, error) {
 		}
 		k.begin(o)
 	}
+	return k.answerQuestions(r), k.put(r.Records)
+}
+
+// answerQuestions is Read, and also says which ids are in progress.
+func (k *Keeper) answerQuestions(r Request) Reply {
 	// This comes first, since an answer is stored before its taking ends.
-	taking := slices.DeleteFunc(slices.Clone(r.Want), func(id string) bool { return !k.isTaking(id) })
+	taking := slices.DeleteFunc(slices.Concat(r.Want, r.Describe), func(id string) bool { return !k.isTaking(id) })
 	reply := Read(k.store, r)
 	reply.Taking = taking
-	return reply, k.put(r.Records)
+	return reply
 }
 
 // HandOverPath is where the root has a process Serve a request, and sync what that has stored.
 const HandOverPath = "/v1/revisions/kept"
 
-// Read answers a request's Want and Under from a store, whose process need not run.
+// Read answers a request's Want, Describe and Under from a store, whose process need not run.
 func Read(store kept.Store, r Request) Reply {
 	reply, size := Reply{Digests: kept.Digests{}}, 0
 	for i, id := range r.Want {
@@ -68,6 +77,11 @@ func Read(store kept.Store, r Request) Reply {
 		}
 		if record, found := store.Get(id); found {
 			reply.Records, size = append(reply.Records, record), size+sizeOf(record)
+		}
+	}
+	for _, id := range r.Describe {
+		if about := store.Describe(id); about.State != api.KeptMissing {
+			reply.About = append(reply.About, about)
 		}
 	}
 	for _, prefix := range r.Under {
@@ -180,6 +194,8 @@ func (k *Keeper) pull(ctx context.Context, peer int) (done bool) {
 	return err == nil
 }
 
+func (k *Keeper) lacks(id string) bool { return !k.store.Describe(id).State.HasEntries() }
+
 // Behind reports whether the process has been fetching answers for a while, so that another may have their only copy.
 func (k *Keeper) Behind() bool {
 	since := k.lackingSince.Load()
@@ -189,11 +205,11 @@ func (k *Keeper) Behind() bool {
 // Digests are the same for two processes only if they have the same answers.
 func (k *Keeper) Digests() kept.Digests { return k.store.Under("") }
 
-// Run compares the store with the others' until ctx ends: every other time with the fittest peer's, and between those with each in turn.
+// Run compares the store with the others' of its circle until ctx ends: every other time with the fittest peer's, and between those with each in turn.
 func (k *Keeper) Run(ctx context.Context) {
 	rest := time.Second // until it has caught up with one
 	for round := 0; ctx.Err() == nil; round++ {
-		if peers, _ := k.host.Peers(); len(peers) > 0 && k.pull(ctx, peers[round%2*(round/2+1)%len(peers)]) {
+		if peers, _ := k.host.Circles(nil); len(peers) > 0 && k.pull(ctx, peers[round%2*(round/2+1)%len(peers)]) {
 			rest = compareEvery
 		}
 		sleep(ctx, rest)

@@ -17,8 +17,8 @@ func (k *Keeper) Ticket(era uint64, q api.Query, a *api.Answer) api.Keepable {
 	return k.signer.Ticket(era, queryText(q), now, a)
 }
 
-// KeepServed keeps a served answer with an action that is about to be recorded, and gives the action its id.
-func (k *Keeper) KeepServed(a *api.Action, answer kept.Served) {
+// KeepServed keeps a served answer with an action that is about to be recorded by some shards, and gives the action its id.
+func (k *Keeper) KeepServed(a *api.Action, shards []int, answer kept.Served) {
 	a.Kept = kept.IDOf(*a)
-	k.publish(k.signer.Served(*a, answer))
+	k.publish(k.signer.Served(*a, answer), shards)
 }

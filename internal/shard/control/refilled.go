@@ -9,7 +9,8 @@ import (
 )
 
 // While storage is out, a revision may be in force at just two control processes. One that has since lost its
-// revisions cannot take storage's word that it has them all again. It must have had those of every other control process.
+// revisions cannot take storage's word that it has them all again. It must have had those of
+// every partner, which is a process whose disk can confirm one with its own.
 
 var (
 	// exchangedKey holds the origin of the disk on which it has, or else lostMark. Stores of earlier releases have neither.
@@ -62,14 +63,14 @@ func (c *comparer) noteExchanged() {
 	}
 }
 
-// ExchangedWithAll tells the process that it has had every other control process's revisions since its start.
-func (n *Node) ExchangedWithAll() {
+// ExchangedWithPartners tells the process that it has had every partner's revisions since its start.
+func (n *Node) ExchangedWithPartners() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.comparer.noteExchanged()
 }
 
-// MayHaveLostRevisions reports whether its disk may be new or a copy, and some control process has yet to give it its revisions.
+// MayHaveLostRevisions reports whether its disk may be new or a copy, and some partner has yet to give it its revisions.
 func (n *Node) MayHaveLostRevisions() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()

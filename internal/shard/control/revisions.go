@@ -80,6 +80,14 @@ func (n *Node) Spread(s *revision.State) bool {
 	return n.gossip.Spread(s)
 }
 
+// OnMostStorage is Spread for over half of the storage nodes.
+func (n *Node) OnMostStorage(s *revision.State) bool {
+	kept, _ := n.Copies(s)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return 2*kept > len(n.layout.holding())
+}
+
 // Crossing returns how much longer than a small revision those of a state may take to reach a storage node.
 func (n *Node) Crossing(s *revision.State) time.Duration {
 	n.mu.Lock()

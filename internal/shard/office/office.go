@@ -120,7 +120,7 @@ func (o *Office) Apply(sub *view.Subregion, in signedlog.Head, r Record) {
 	if r.Places != nil {
 		o.ledger.RecallPlaces(r.Places)
 	}
-	if r.Kept != nil {
+	if r.Kept != nil && owned {
 		kept.Store{Disk: o.disk}.Put(kept.Record{Head: r.Kept})
 	}
 	if r.BackedUp != nil && owned { // another shard may have been restored from an older store
