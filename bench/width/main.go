@@ -27,6 +27,7 @@ var (
 	clients = flag.Int("clients", 32, "how many queries are under way at a time")
 	length  = flag.Duration("for", 5*time.Second, "how long each load lasts")
 	settle  = flag.Duration("settle", 25*time.Second, "how long to leave the network first, since every process asks every other after a start")
+	local   = flag.Bool("local", false, "time one shard's lists and actions instead, while far shards are stopped. It changes the rules")
 	only    = flag.String("only", "", "a pattern for the names of the loads to run")
 )
 
@@ -46,6 +47,12 @@ func main() {
 		log.Fatal(err)
 	}
 	time.Sleep(*settle)
+	if *local {
+		if err := measureLocal(ctx, n); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	var seen answers
 	one := n.controls[:1]
 	for _, load := range []struct {
