@@ -1,10 +1,10 @@
 # levee bench drills/attacks.yaml --acknowledge --for 4m
 extends: storm
 description: Every kind of attacker, under load, each in a subregion of its own.
-layout: {subregions: 48}
+layout: {subregions: 51}
 values:
   seepage:
-    - {subregions: 0-47, share: 0.1}
+    - {subregions: 0-50, share: 0.1}
 attackers:
   # Captured sensors, around honest storage nodes that they must not frame.
   - {kind: masking, subregions: 0, sensors: 10, at: 30s}
@@ -24,7 +24,7 @@ attackers:
   - {kind: flood, subregions: 14, sensors: 10, at: 30s}
   - {kind: frame, subregions: 15, sensors: 10, at: 30s}
   - {kind: drop-and-vouch, subregions: 16, sensors: 10, at: 30s}
-  # Captured storage nodes, with honest backups but for the last.
+  # Captured storage nodes, with honest backups but for those that collude.
   - {kind: hide, subregions: 18, at: 30s}
   - {kind: drop-before-ack, subregions: 20, at: 30s}
   - {kind: drop-with-witnesses, subregions: 22, at: 30s}
@@ -39,6 +39,7 @@ attackers:
   - {kind: lying-backup, subregions: 40, at: 30s}
   - {kind: refusing-backup, subregions: 42, at: 30s}
   - {kind: collude, subregions: 45, at: 30s}
+  - {kind: ask-to-wait, subregions: 49, at: 30s}
 faults:
   # Proofs must outlast a control process's disk, and a cheat's own restart.
   - {what: wipe, who: control 0, at: 150s, for: 2s}

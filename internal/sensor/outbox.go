@@ -3,7 +3,6 @@ package sensor
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -32,6 +31,7 @@ type entry struct {
 	failed []roster.SensorID
 	// custody says that a neighbouring storage node has logged the report.
 	custody bool
+	notices
 
 	// steps is what is left of the entry's first, quick attempts, and due is the time of the next.
 	steps []step
@@ -77,9 +77,7 @@ type outbox struct {
 
 const (
 	maxSendings = 6
-	// lateAnswer is the longest that relays keep a way back for a receipt.
-	lateAnswer = 10 * time.Second
-	maxFailed  = 3
+	maxFailed   = 3
 )
 
 // post takes a new report and sends it for the first time.
@@ -117,7 +115,7 @@ func (s *Sensor) resend(now roster.Time) {
 		s.boardTrain(now, e)
 	}
 	s.forget(func(e *entry) bool {
-		return len(e.steps)+len(e.trains) == 0 && !slices.ContainsFunc(e.sendings, func(sent sending) bool { return now.Sub(sent.at) < lateAnswer })
+		return len(e.steps)+len(e.trains) == 0 && !slices.ContainsFunc(e.sendings, func(sent sending) bool { return now.Sub(sent.at) < routing.LateAnswer })
 	})
 	s.drain(now)
 }
@@ -194,6 +192,7 @@ func (s *Sensor) settle(now roster.Time, e *entry, sent sending, custody bool) {
 		s.mark(e, sent, flash.Custody)
 		e.custody = true
 		s.shelve(now, e)
+		s.testPrimary(now, e)
 		if e.from != nil && e.from.Standing == flash.Unlogged {
 			s.restUntil = now.Add(longestRest)
 		}

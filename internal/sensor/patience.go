@@ -25,35 +25,13 @@ func (s sending) batchTimes() (usual, seldom time.Duration) {
 	return wait/2 + 50*time.Millisecond, wait + 300*time.Millisecond
 }
 
-// maxDelay bounds what a relay that holds receipts back can add to a wait.
-const maxDelay = 1500 * time.Millisecond
-
-// receiptDelays is how much later than usual the latest genuine receipts came.
-type receiptDelays struct {
-	late  [7]time.Duration
-	count int
-}
-
 // timeReceipt notes a genuine receipt that has just come.
 func (s *Sensor) timeReceipt(now roster.Time, e *entry, sent sending) {
 	batch, _ := sent.batchTimes()
 	if e.alarming || e.asCourier || s.gauge.flood() {
 		batch = usualUrgent
 	}
-	b := &s.backhaul
-	b.late[b.count%len(b.late)] = now.Sub(sent.back) - batch
-	b.count++
-}
-
-// delay estimates what the backhaul adds to every receipt.
-func (b *receiptDelays) delay() time.Duration {
-	late := b.late
-	known := late[:min(b.count, len(late))]
-	if len(known) == 0 {
-		return 0
-	}
-	slices.Sort(known)
-	return max(0, min(maxDelay, known[(len(known)-1)/2]))
+	s.backhaul.Add(now.Sub(sent.back) - batch)
 }
 
 // trusted is how many of a report's sendings are so likely to arrive that
@@ -75,7 +53,7 @@ func (s *Sensor) overdue(e *entry, routes ...route) (due roster.Time) {
 			batch += sent.back.Sub(sent.at)
 		}
 		if slices.Contains(routes, sent.to) {
-			due = max(due, sent.back.Add(batch+s.backhaul.delay()))
+			due = max(due, sent.back.Add(batch+s.backhaul.Usual()))
 		}
 	}
 	return due

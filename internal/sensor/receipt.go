@@ -28,13 +28,18 @@ type lastSettled struct {
 // answered settles the entry that a stub is for, if the stub is genuine.
 func (s *Sensor) answered(now roster.Time, stub routing.Stub) {
 	// A thief with a replaced key stores nothing, so it can always answer first. The true receipt must still show the rekey.
-	if last := &s.settled; stub.Ref == last.ref && len(last.members) > 0 {
+	if last := &s.settled; stub.Ref == last.ref && len(last.members) > 0 && !stub.Wait {
 		s.genuine(last.subregion, last.members, stub)
 	}
 	for _, e := range slices.Backward(s.entries) {
 		for _, sent := range e.sendings {
 			switch {
 			case sent.ref != stub.Ref:
+			case stub.Wait:
+				if s.receipts.Single(stub.Tag, []int{sent.node}, sent.members[0].WaitTag) {
+					s.holdOn(now, e, sent)
+					return
+				}
 			case s.genuine(e.header.Subregion, sent.members, stub):
 				if stub.Tired && !stub.Custody && sent.to == primary {
 					s.thriftUntil = now.Add(thriftFor * s.plan.Period)
@@ -55,11 +60,12 @@ func (s *Sensor) answered(now roster.Time, stub routing.Stub) {
 }
 
 // leaveWithPrimary acts on a primary's own custody note, which says that it has logged the reading, but is cut off or has no backup. A captured
-// one could use that to keep a reading from the backups, so it counts only while no backup answers either, and it
+// one could use that to keep a reading from the backups, so it is no more than a wait note while a backup may answer. After that it
 // ends only probes: an alarming reading goes on looking for a way out. The reading is then on one disk and in no answer,
 // so it still goes to a backup if one of those answers first.
 func (s *Sensor) leaveWithPrimary(now roster.Time, e *entry, sent sending) {
 	if !s.silent() || !e.header.HasReading {
+		e.spare(e.header.Subregion)
 		return
 	}
 	s.mark(e, sent, flash.Noted)

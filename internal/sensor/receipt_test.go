@@ -123,6 +123,7 @@ func TestNoNoteReleasesAReading(t *testing.T) {
 	authority := keys.Authority{}
 	for name, tag := range map[string]func(report.Members, *keys.MAC) keys.Tag{
 		"custody": report.Members.CustodyTag, "lone": report.Members.LoneTag, "share": report.Members.Share,
+		"wait": func(m report.Members, pair *keys.MAC) keys.Tag { return m[0].WaitTag(pair) },
 	} {
 		for _, node := range plan.Holders(0) {
 			for _, custody := range []bool{true, false} {
@@ -134,7 +135,7 @@ func TestNoNoteReleasesAReading(t *testing.T) {
 						for s.Wake(now); len(b.sent) > 0; b.sent = b.sent[1:] {
 							if sent := opened(plan, b.sent[0]); sent.reports != nil {
 								s.Sent(now, b.sent[0], true)
-								note := routing.Stub{Ref: sent.ref, Custody: custody, Tag: tag(sent.Members, authority.Storage(node).Ring().For(id))}
+								note := routing.Stub{Ref: sent.ref, Custody: custody, Wait: name == "wait" && custody, Tag: tag(sent.Members, authority.Storage(node).Ring().For(id))}
 								s.Hear(now, transceiver.Frame{From: transceiver.OfStorage(0), To: transceiver.OfSensor(id), Payload: routing.Receipts{Stubs: []routing.Stub{note}}.Encode()})
 							}
 						}

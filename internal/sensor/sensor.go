@@ -40,10 +40,11 @@ type Sensor struct {
 	stamper     keys.Stamper
 	armed       roster.Time
 
-	flash    *flash.Backlog
-	lap      lap
-	custody  custodyNotes
-	backhaul receiptDelays
+	flash   *flash.Backlog
+	lap     lap
+	custody custodyNotes
+	// backhaul is how much later than on a fast one the latest genuine receipts came.
+	backhaul report.Delays
 	outbox
 }
 

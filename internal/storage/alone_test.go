@@ -19,7 +19,7 @@ func TestANodeWithNoBackupGivesNotesOnlyWhileTheControlCenterHearsIt(t *testing.
 			own, neighbours = r.reading(self, i), r.reading(2, i)
 			r.receipts = nil
 			r.log(own, neighbours)
-			if len(r.receipts) > 0 {
+			if slices.ContainsFunc(r.receipts, func(x report.Receipt) bool { return x.Slot == own.Slot || x.Slot == neighbours.Slot }) {
 				t.Fatal("a note came before the sync")
 			}
 			r.sync()

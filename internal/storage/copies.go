@@ -17,6 +17,8 @@ import (
 type logCopy struct {
 	*signedlog.Archive
 	sources map[message.Addr]*catchup.Source
+	// ticket is that of the Sync that covers the last batch that a peer has written to it. What Open finds is durable.
+	ticket uint64
 
 	// overheard is the queue for adoption, taken from the batches up to read. The copy has
 	// batches beyond read only if unread is set.
@@ -125,6 +127,7 @@ func (n *Node) takeBatches(from message.Addr, reply *message.Batches) {
 	}
 	if c.source(from).Take(n.now, from.Role, reply, kept) {
 		n.changed()
+		c.ticket = n.sync(c)
 		n.confirm(from, c, last)
 	}
 	n.pull(from, c)
@@ -143,6 +146,7 @@ func (n *Node) takePush(from message.Addr, b *signedlog.Batch) {
 		n.changed()
 		n.adopt(c, b, true)
 		n.noteRecord(b)
+		c.ticket = n.sync(c)
 	}
 	if outcome == signedlog.Orphan {
 		source.Expect(b.Head)
@@ -153,12 +157,11 @@ func (n *Node) takePush(from message.Addr, b *signedlog.Batch) {
 	}
 }
 
-// confirm syncs what has been written, and then says so if the batch, which may be nil, is worth a word. The
-// reply carries this node's half of each receipt, so it must not leave before the batch is on disk. A batch
+// confirm says that a batch, which may be nil, is stored. The reply carries this node's half of each receipt, so it
+// must not leave before the copy's last write is on disk. A batch that comes again needs no sync of its own. One
 // under a key that has been replaced gets none: a control process that has not heard of that may have met a thief.
 func (n *Node) confirm(to message.Addr, c *logCopy, b *signedlog.Batch) {
 	if b == nil || c.Archive == n.own || b.Superseded(n.Public) || contested(c.Vector(), b.Head) {
-		n.sync(c, nil)
 		return
 	}
 	stored := &message.Stored{Log: b.Log, Head: b.Head, Peer: b.Log.Subregion}
@@ -170,7 +173,7 @@ func (n *Node) confirm(to message.Addr, c *logCopy, b *signedlog.Batch) {
 			}
 		}
 	}
-	n.sync(c, func() { n.Out.Send(to, &message.Message{Stored: stored}) })
+	n.afterSync(c.ticket, func() { n.Out.Send(to, &message.Message{Stored: stored}) })
 }
 
 // contested reports whether a forked chain has another branch that reaches a
@@ -199,7 +202,7 @@ func (n *Node) remind(from message.Addr, m *message.Remind) {
 func (n *Node) serveSegments(from message.Addr, q *segment.Request) {
 	reply := &message.Message{SegmentReply: n.segments.Serve(q)}
 	if reply.SegmentReply.Fingerprint != nil {
-		n.sync(n.copyOf(n.own.Log), func() { n.Out.Send(from, reply) })
+		n.afterSync(n.sync(n.copyOf(n.own.Log)), func() { n.Out.Send(from, reply) })
 	} else {
 		n.Out.Send(from, reply)
 	}

@@ -50,6 +50,7 @@ type intake struct {
 	head *entry
 
 	allowance
+	lateness
 	preference
 	outage
 }
@@ -82,6 +83,8 @@ type entry struct {
 	used int
 	// head is that of the pack in which a rider came, if known. A sensor takes a pack's receipt only with one backup's shares throughout.
 	head *entry
+	// late is set once it has had a note in place of a receipt.
+	late bool
 	// abandoned is set if no backup confirmed it in time.
 	abandoned bool
 }
@@ -99,7 +102,9 @@ func (n *Node) Hear(now roster.Time, encoded []byte) {
 	}
 	if h, ok := n.admissible(encoded); ok {
 		n.recent[0].origins[routing.RefOf(report.IDOf(encoded))] |= n.origin(h.Subregion)
-		n.accept(h, encoded, n.Index)
+		if e := n.accept(h, encoded, n.Index); e != nil {
+			n.oweNote(e)
+		}
 	}
 }
 
@@ -116,7 +121,8 @@ func (n *Node) accepting() bool {
 	return !n.stalled(nil) && n.mayLog()
 }
 
-func (n *Node) accept(h report.Header, encoded []byte, via int) {
+// accept returns the report's entry, if it is a new one that the node will log.
+func (n *Node) accept(h report.Header, encoded []byte, via int) *entry {
 	e := &entry{Header: h, id: report.IDOf(encoded), encoded: encoded, via: via, used: -1}
 	for _, m := range n.recent {
 		if known := m.byID[e.id]; known != nil && !known.abandoned {
@@ -126,11 +132,11 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) {
 			known.via = via
 			n.join(known)
 			n.sendReceipts([]*entry{known})
-			return
+			return nil
 		}
 	}
 	if !n.accepting() || n.cutOff() && !n.takeWhileCutOff(e) {
-		return
+		return nil
 	}
 	n.join(e)
 	if h.HasReading && !h.Rider() {
@@ -152,6 +158,7 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) {
 	if len(n.open) == signedlog.MaxEntries || n.openBytes >= catchup.Portion/4 {
 		n.flush()
 	}
+	return e
 }
 
 // join finds a rider's head. A pack's reports come one after another, from the gateway or from a neighbour's log.
@@ -184,9 +191,9 @@ func (n *Node) flushBy(h *report.Header) steady.Time {
 }
 
 func (n *Node) intakeDue() steady.Time {
-	due := n.savingsDue()
+	due := min(n.savingsDue(), n.notesDue())
 	if len(n.open) > 0 || n.adopting() {
-		due = min(due, n.flushAt)
+		due = min(due, n.flushDue())
 	}
 	for _, f := range n.flights {
 		due = min(due, f.due)
@@ -196,7 +203,7 @@ func (n *Node) intakeDue() steady.Time {
 
 func (n *Node) tickIntake() {
 	n.tickSavings()
-	if n.now >= n.flushAt {
+	if n.now >= n.flushDue() {
 		n.takeOverheard()
 		n.flush()
 		if n.now >= n.markAt {
@@ -225,9 +232,9 @@ func (n *Node) flush() {
 	batch := n.own.Append(n.Keys.Signer, n.chain, entries)
 	n.payFor(batch)
 	n.flushes.Take(n.now, 1)
-	f := &flight{batch: batch, entries: n.open, flushedAt: n.now, ticket: n.sync(nil, nil), due: n.now.Add(steady.Lapse)}
+	f := &flight{batch: batch, entries: n.open, flushedAt: n.now, ticket: n.sync(nil), due: n.now.Add(steady.Lapse)}
 	n.open, n.openBytes, n.lastFlush = nil, 0, n.now
 	n.unconfirmed = cmp.Or(n.unconfirmed, n.now)
 	n.flights = append(n.flights, f)
-	n.tellLeaders(&message.Message{Push: batch})
+	f.sentTo = n.tellLeaders(&message.Message{Push: batch})
 }

@@ -17,9 +17,9 @@ type leader struct {
 	until steady.Time
 }
 
-// probedBy makes a process a leader for a Lapse, and one that leads probes each second. It sends
-// a new leader the batches that await confirmation, since the last one may have lost them.
-// For the same reason it passes on the latest carried digests again.
+// probedBy makes a process a leader for a Lapse, and one that leads probes each second. It sends a new leader the latest
+// carried digests, and the batches that await confirmation, since the last one may have lost them. A leader that was only
+// slow to probe has those batches in its queue already.
 func (n *Node) probedBy(from message.Addr) {
 	n.leaders = slices.DeleteFunc(n.leaders, func(l leader) bool { return n.now >= l.until })
 	if i := slices.IndexFunc(n.leaders, func(l leader) bool { return l.addr == from }); i >= 0 {
@@ -29,20 +29,26 @@ func (n *Node) probedBy(from message.Addr) {
 	n.leaders, n.outage, n.upkeep.due = append(n.leaders, leader{from, n.now.Add(steady.Lapse)}), outage{}, 0
 	n.carried.doubtLink()
 	n.carried.probed = n.now
+	n.hopeAt = n.now
 	for _, f := range n.flights {
-		n.Out.Send(from, &message.Message{Push: f.batch})
+		if !slices.Contains(f.sentTo, from) {
+			f.sentTo = append(f.sentTo, from)
+			n.Out.Send(from, &message.Message{Push: f.batch})
+		}
 	}
 }
 
-// tellLeaders sends a message to each of them. The latest is told even if its probes have stopped:
+// tellLeaders sends a message to each of them, and returns them. The latest is told even if its probes have stopped:
 // a short break in the link then loses nothing, and without a link nothing is sent.
-func (n *Node) tellLeaders(m *message.Message) {
+func (n *Node) tellLeaders(m *message.Message) (told []message.Addr) {
 	cutOff := n.cutOff()
 	for _, l := range n.leaders {
 		if n.now < l.until || cutOff {
 			n.Out.Send(l.addr, m)
+			told = append(told, l.addr)
 		}
 	}
+	return told
 }
 
 // cutOff reports whether no control process has probed lately. A node that has just started gives them time to.
@@ -60,6 +66,9 @@ func (n *Node) Connected(now roster.Time, peer message.Addr) {
 func (n *Node) Disconnected(now roster.Time, peer message.Addr) {
 	n.advance(now)
 	n.leaders = slices.DeleteFunc(n.leaders, func(l leader) bool { return l.addr == peer })
+	for _, f := range n.flights {
+		f.sentTo = slices.DeleteFunc(f.sentTo, func(told message.Addr) bool { return told == peer })
+	}
 	for _, c := range n.copies {
 		delete(c.sources, peer)
 	}

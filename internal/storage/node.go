@@ -88,12 +88,12 @@ type Node struct {
 	backlogDated, backlogUntil steady.Time
 }
 
-// pendingSync is a Sync in progress, and the reply that must wait for it.
+// pendingSync is a Sync in progress, and the replies that must wait for it.
 type pendingSync struct {
 	began steady.Time
 	// of is the copy that a peer has written to, or nil if the sync is for the node's own batch.
-	of    *logCopy
-	reply func()
+	of      *logCopy
+	replies []func()
 }
 
 const (
@@ -241,12 +241,21 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	}
 }
 
-// sync starts a Sync and calls reply, if any, once it is done.
-func (n *Node) sync(of *logCopy, reply func()) (ticket uint64) {
+// sync starts a Sync.
+func (n *Node) sync(of *logCopy) (ticket uint64) {
 	n.syncs++
-	n.unsynced = append(n.unsynced, pendingSync{n.now, of, reply})
+	n.unsynced = append(n.unsynced, pendingSync{began: n.now, of: of})
 	n.Disk.Sync(n.syncs)
 	return n.syncs
+}
+
+// afterSync calls reply once a Sync is done, which may be at once.
+func (n *Node) afterSync(ticket uint64, reply func()) {
+	if ticket <= n.synced {
+		reply()
+	} else if p := &n.unsynced[ticket-n.synced-1]; len(p.replies) < maxUnsynced {
+		p.replies = append(p.replies, reply)
+	}
 }
 
 // stalled reports whether a copy, or else the node's own intake, has too many syncs waiting to start another.
@@ -265,8 +274,8 @@ func (n *Node) Synced(now roster.Time, ticket uint64) {
 	n.advance(now)
 	n.claimRecords(ticket)
 	for ; n.synced < min(ticket, n.syncs); n.synced++ {
-		if p := n.unsynced[0]; p.reply != nil {
-			p.reply()
+		for _, reply := range n.unsynced[0].replies {
+			reply()
 		}
 		n.unsynced = n.unsynced[1:]
 	}

@@ -56,7 +56,7 @@ func (n *Node) tickSavings() {
 	if n.now >= n.savingsDue() {
 		n.savingUp, n.noteAt = !n.ration.CoversChain(n.now), n.now.Add(noteSavingsEvery)
 		n.noteSavings()
-		n.sync(nil, nil)
+		n.sync(nil)
 	}
 }
 

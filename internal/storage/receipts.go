@@ -34,6 +34,10 @@ type flight struct {
 	// named is set once replies to probes name it, which is once a backup has
 	// confirmed it, and so before any receipt goes, or else after a Lapse.
 	named bool
+	// timed is set once it has been on two disks.
+	timed bool
+	// sentTo has the leaders that were sent it over links that have not broken since.
+	sentTo []message.Addr
 	// noted is set once its reports have had custody notes for want of a backup.
 	noted bool
 	// due is when to name it, to stop waiting for a second backup's shares, or to abandon it.
@@ -59,11 +63,11 @@ func (n *Node) takeShares(stored *message.Stored) {
 	if backup < 0 || stored.Log != n.own.Log {
 		return
 	}
-	n.silentSince[backup] = 0
+	n.silentSince[backup], n.hopeAt = 0, n.now
 	for i, f := range n.flights {
 		if f.batch.Head == stored.Head && len(stored.Shares) == len(f.entries) && f.shares[backup] == nil {
 			f.shares[backup], f.due, n.unconfirmed = stored.Shares, n.now.Add(secondShareWait), 0
-			f.confirmedAt = cmp.Or(f.confirmedAt, n.now)
+			f.confirmedAt, n.lastConfirmed = cmp.Or(f.confirmedAt, n.now), max(n.lastConfirmed, f.ticket)
 			if f.confirmations() == 1 {
 				n.silentSince[1-backup] = cmp.Or(n.silentSince[1-backup], n.now)
 			}
@@ -102,6 +106,10 @@ func (n *Node) release() {
 		if !f.noted && n.standsAlone() && f.ticket <= n.synced {
 			n.noteCustody(f)
 		}
+		if !f.timed && f.confirmedAt != 0 && f.ticket <= n.synced {
+			f.timed = true
+			n.timeFlight(f)
+		}
 	}
 	n.flights = slices.DeleteFunc(n.flights, func(f *flight) bool {
 		confirmed, overdue := f.confirmations(), n.now >= f.due
@@ -122,6 +130,7 @@ func (n *Node) release() {
 		}
 		return false
 	})
+	n.sendNotes()
 }
 
 // standsAlone reports whether both of the node's backups are out, while the control center still learns of its new batches.
@@ -143,6 +152,7 @@ func (n *Node) noteCustody(f *flight) {
 		}
 	}
 	f.noted = true
+	n.owed = slices.DeleteFunc(n.owed, func(o owedNote) bool { return slices.Contains(f.entries, o.entry) })
 	n.Air(n.hostNow, notes)
 }
 
@@ -182,7 +192,7 @@ func (e *entry) answered() bool { return e.receipts[0].ready || e.receipts[1].re
 func (n *Node) sendReceipts(entries []*entry) {
 	var byGateway [5][]report.Receipt
 	for _, e := range entries {
-		if !e.answered() {
+		if !e.answered() || n.needless(e) {
 			continue
 		}
 		r := report.Receipt{Report: e.id, Slot: e.Slot, Tag: e.receipts[0].tag, Custody: e.Subregion != n.Index}

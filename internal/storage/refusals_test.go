@@ -16,8 +16,10 @@ func confirms(replies []sent) bool {
 func TestABackupConfirmsOnlyWhatItHoldsAndWillKeep(t *testing.T) {
 	r := newRig(t)
 	push := func(b *signedlog.Batch) bool {
+		before := len(r.sent)
 		r.tell(message.Message{Push: b})
-		return confirms(r.sync())
+		r.sync()
+		return confirms(r.sent[before:])
 	}
 	first, second, third := r.batchOf(2), r.batchOf(2), r.batchOf(2)
 	rival := func(of *signedlog.Batch) *signedlog.Batch {

@@ -42,6 +42,8 @@ type rig struct {
 
 	sent     []sent
 	receipts []report.Receipt
+	// waits has the wait notes, which are not among the receipts.
+	waits []report.Receipt
 	// unsynced is the disk's latest Sync, which finishes when the test says so.
 	unsynced uint64
 	// tips holds the head of each neighbour's log.
@@ -66,12 +68,22 @@ func (r *rig) open(index int) (err error) {
 	r.node, err = storage.Open(r.now, storage.Options{
 		Plan: r.plan, Index: index, Keys: authority.Storage(index), Public: authority.Public(roster.Span{Last: 6}),
 		Incarnation: signedlog.Incarnation(r.now), Disk: r.disk, Out: r, Hail: r.hail, Revisions: r.revisions,
-		Air: func(_ roster.Time, receipts []report.Receipt) { r.receipts = append(r.receipts, receipts...) },
+		Air: r.air,
 	})
 	if err == nil {
 		r.lead()
 	}
 	return err
+}
+
+func (r *rig) air(_ roster.Time, receipts []report.Receipt) {
+	for _, receipt := range receipts {
+		if receipt.Wait {
+			r.waits = append(r.waits, receipt)
+		} else {
+			r.receipts = append(r.receipts, receipt)
+		}
+	}
 }
 
 func (r *rig) Send(to message.Addr, m *message.Message) { r.sent = append(r.sent, sent{to, m}) }

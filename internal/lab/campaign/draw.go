@@ -296,7 +296,7 @@ func (d *dice) attacker() {
 	a := scenario.Attacker{At: d.between(stormFrom, stormUntil-time.Minute)}
 	a.For = d.between(30*time.Second, stormUntil-a.At)
 	if d.oneIn(2) {
-		a.Kind, a.Subregions = pick(d, attack.StorageKinds...), field.ListOf(pick(d, d.exposed...))
+		a.Kind, a.Subregions = d.storageAttack(a.At), field.ListOf(pick(d, d.exposed...))
 	} else {
 		a.Kind, a.Subregions = pick(d, attack.SensorKinds...), field.ListOf(d.subregion())
 		a.Sensors, a.Budget = pick(d, 1, 3, 8), pick(d, 0.02, 0.2, 1)
@@ -309,6 +309,16 @@ func (d *dice) attacker() {
 	if a.OnStorage() {
 		d.reimage(a)
 	}
+}
+
+// storageAttack picks what a captured storage node does. Of those that only discard alarming readings, half also
+// ask sensors to wait. The time decides that, so the draws of a seed stay the same.
+func (d *dice) storageAttack(at time.Duration) attack.Kind {
+	kind := pick(d, slices.DeleteFunc(slices.Clone(attack.StorageKinds), func(k attack.Kind) bool { return k == attack.AskToWait })...)
+	if (kind == attack.DropBeforeAck || kind == attack.DropWithWitnesses) && at.Milliseconds()%2 == 1 {
+		return attack.AskToWait
+	}
+	return kind
 }
 
 var keepOneHistory = []attack.Kind{attack.Hide, attack.HideBatches, attack.ForgeRows, attack.AlterRows, attack.ReplayRows, attack.DuplicateRows,

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/world/attack"
 	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/values"
@@ -53,7 +52,7 @@ func (d *dice) changesOfLeader() {
 	d.Values.Floods = append(d.Values.Floods, values.Surge{Subregions: near, Share: 0.33, At: from, For: lasts})
 	if d.oneIn(2) {
 		a := scenario.Attacker{Subregions: field.ListOf(d.focus), At: from, For: lasts}
-		a.Kind, a.Share = pick(d, attack.StorageKinds...), pick(d, 1, 0.5)
+		a.Kind, a.Share = d.storageAttack(a.At), pick(d, 1, 0.5)
 		d.Attackers = append(d.Attackers, a)
 		d.reimage(a)
 	}

@@ -84,7 +84,7 @@ var plants = []plant{
 
 	{"replication/receipt-before-own-sync", "follows syncs", []edit{{"storage/receipts.go", "case f.ticket <= n.synced && ", "case "}}},
 	{"replication/backup-replies-before-sync", "follows syncs", []edit{
-		{"storage/copies.go", "n.sync(c, func() { n.Out.Send(to, &message.Message{Stored: stored}) })", "n.Out.Send(to, &message.Message{Stored: stored})\nn.sync(c, nil)"},
+		{"storage/copies.go", "n.afterSync(c.ticket, func() { n.Out.Send(to, &message.Message{Stored: stored}) })", "n.Out.Send(to, &message.Message{Stored: stored})"},
 	}},
 
 	{"link/follower-gets-the-last-reply", "down or cut off", []edit{

@@ -74,6 +74,7 @@ var attackers = map[string]attack.Config{
 
 	"primary, before acknowledging": {Kind: attack.DropBeforeAck},
 	"primary, with the witnesses":   {Kind: attack.DropWithWitnesses},
+	"primary, asking to wait":       {Kind: attack.AskToWait},
 	feigning:                        {Kind: attack.DropBeforeAck},
 	"primary and both backups":      {Kind: attack.Collude},
 	"spoiler of aggregates":         {Kind: attack.SpoilAggregates, Sensors: 1},

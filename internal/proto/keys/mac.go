@@ -29,6 +29,7 @@ const (
 	ForCustody
 	ForErrand
 	ForLoneCustody
+	ForWait
 )
 
 // MAC makes tags under one key. It is not safe for concurrent use.

@@ -44,7 +44,7 @@
 //     digests, with its tag and stamp, 16.
 //   - Notice: Kind 1, then a signed step of the network's growth, about 80. A request for one is 4.
 //   - Receipts: Kind, flags and detours 1; for each of up to ten, 23 bits of the report's hash, a custody bit, and
-//     the tag 8.
+//     the tag 8. One flag says that all of them are wait notes.
 //
 // An encoded report has at most 512:
 //

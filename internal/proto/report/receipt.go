@@ -27,6 +27,9 @@ type Receipt struct {
 	// Custody marks a note from a node that logged another subregion's report, or its own while cut off.
 	// It is no acknowledgement, but the sensor may resend less often.
 	Custody bool
+	// Wait marks a wait note, whose Tag is WaitTag. It says that the node has heard the report, and that its answer
+	// will be late. It promises nothing, and only spares the sensor from sending that node the report again.
+	Wait bool `cbor:",omitempty"`
 }
 
 // Share returns one storage node's half of a receipt, given the key that it
@@ -38,3 +41,6 @@ func (id ID) CustodyTag(pair *keys.MAC) keys.Tag { return pair.Tag(keys.ForCusto
 
 // LoneTag is CustodyTag for a primary that is not cut off, but has no backup to make a receipt with.
 func (id ID) LoneTag(pair *keys.MAC) keys.Tag { return pair.Tag(keys.ForLoneCustody, id[:]) }
+
+// WaitTag returns the tag of a wait note, given the same key. A pack's is that of its head.
+func (id ID) WaitTag(pair *keys.MAC) keys.Tag { return pair.Tag(keys.ForWait, id[:]) }

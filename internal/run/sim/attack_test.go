@@ -42,7 +42,7 @@ func sights() map[attack.Kind]sight {
 		}
 	}
 	see(sight{suspect, "storage", true}, attack.Hide, attack.TwoFaced, attack.AlterRows, attack.ReplayRows, attack.RewriteLog)
-	see(sight{suspect, "", true}, attack.DropBeforeAck, attack.DropWithWitnesses, attack.AckUnreplicated, attack.StallChallenges)
+	see(sight{suspect, "", true}, attack.DropBeforeAck, attack.DropWithWitnesses, attack.AskToWait, attack.AckUnreplicated, attack.StallChallenges)
 	see(sight{labels: complete}, attack.DuplicateRows, attack.LyingBackup, attack.RefusingBackup)
 	see(sight{answered, "", true}, attack.Masking, attack.MaskAndLie, attack.MaskQuietly, attack.DropAlarming, attack.DropVictim, attack.DropInBadWeather, attack.DropInTurns,
 		attack.DropAndVouch, attack.DropBlind, attack.AlterDigests, attack.AttractRoutes, attack.SpoofReceipts)

@@ -126,7 +126,7 @@ func (r *Router) accept(now roster.Time, j *job) {
 			r.strikes.add(now, p.to, noReceipt)
 		}
 	})
-	r.blameForResend(now, &j.header)
+	r.blameForResend(now, &j.header, j.destination)
 	r.resume(now)
 	// A lost link ack forks a report. Where the forks meet, a second way on or back is a luxury.
 	if !j.urgent && r.paths.has(j.report) && r.pressure(now) > 0 {
@@ -151,10 +151,14 @@ func (r *Router) accept(now roster.Time, j *job) {
 }
 
 // blameForResend strikes the relays that answered an earlier sending of a
-// reading that its origin is still resending: the answer was no receipt.
-func (r *Router) blameForResend(now roster.Time, h *report.Header) {
+// reading that its origin is still resending: the answer was no receipt. A true note stops only the resends to its own node.
+func (r *Router) blameForResend(now roster.Time, h *report.Header, destination int) {
 	for i := range r.paths.list {
-		if p := &r.paths.list[i]; h.Attempt > 0 && p.slot == h.Slot && p.hasReading == h.HasReading && p.answers > 0 && !p.blamed && p.to != transceiver.Broadcast {
+		p := &r.paths.list[i]
+		if p.noted && int(p.destination) != destination {
+			continue
+		}
+		if h.Attempt > 0 && p.slot == h.Slot && p.hasReading == h.HasReading && p.answers > 0 && !p.blamed && p.to != transceiver.Broadcast {
 			p.blamed = true
 			r.strikes.add(now, p.to, falseAnswer)
 		}

@@ -38,7 +38,7 @@ func (t *tally) add(member, members int, tag keys.Tag) (sum keys.Tag, whole bool
 type openPacks []openPack
 
 func (all *openPacks) expire(now roster.Time) {
-	*all = slices.DeleteFunc(*all, func(p openPack) bool { return now.Sub(p.at) > pathLife })
+	*all = slices.DeleteFunc(*all, func(p openPack) bool { return now.Sub(p.at) > LateAnswer })
 }
 
 func (all *openPacks) add(now roster.Time, id report.ID, reports [][]byte) {
@@ -61,7 +61,10 @@ func (all openPacks) stubs(receipts []report.Receipt) (stubs []Stub) {
 			p := &all[i]
 			forPack = forPack || RefOf(p.id) == own.Ref
 			member, t := slices.Index(p.members, r.Report), &p.receipts
-			if member < 0 {
+			if member == 0 && r.Wait {
+				stubs = append(stubs, Stub{Ref: RefOf(p.id), Wait: true, Tag: r.Tag})
+			}
+			if member < 0 || r.Wait {
 				continue
 			}
 			if r.Custody {

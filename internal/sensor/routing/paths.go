@@ -8,6 +8,7 @@ import (
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
 	"example.com/levee/internal/proto/transceiver"
 )
 
@@ -34,6 +35,8 @@ type path struct {
 	// last is the tag of the latest. A copy of it, which a lost link ack makes, goes no further.
 	last                                        keys.Tag
 	hasReading, urgent, late, toBackup, longWay bool
+	// noted says that the latest stub was a note, so that a receipt may follow.
+	noted bool
 	// blamed says that to has had its strike for a false answer.
 	blamed bool
 }
@@ -41,6 +44,8 @@ type path struct {
 const (
 	// pathLife is how long a receipt can take and still find its way back.
 	pathLife = 10 * time.Second
+	// LateAnswer is that time once a note has gone ahead of it. Storage gives up a batch after as long.
+	LateAnswer = steady.Timeout
 	// repeatWithin is how soon the same bytes count as a repeat: a loop, or a
 	// lost link acknowledgement.
 	repeatWithin = time.Second
@@ -60,11 +65,16 @@ type paths struct {
 
 // expire forgets the paths that are too old or too many, and calls gone with each.
 func (t *paths) expire(now roster.Time, gone func(*path)) {
-	n := 0
+	n, kept := 0, 0
 	for ; n < len(t.list) && (now.Sub(t.list[n].at) > pathLife || len(t.list)-n >= t.limit); n++ {
-		gone(&t.list[n])
+		if p := &t.list[n]; p.noted && now.Sub(p.at) <= LateAnswer && len(t.list)-n+kept < t.limit {
+			t.list[kept] = *p
+			kept++
+		} else {
+			gone(p)
+		}
 	}
-	t.list = slices.Delete(t.list, 0, n)
+	t.list = slices.Delete(t.list, kept, n)
 }
 
 // add notes a passage and reports whether it is new. A repeat gets a way back
@@ -134,7 +144,7 @@ func (t *paths) answer(sender transceiver.Addr, stubs []Stub, send func(to trans
 	for _, s := range stubs {
 		for i := range t.list {
 			if p := &t.list[i]; p.report.ref() == s.Ref && p.answers < maxAnswers && p.from != sender && (p.answers == 0 || p.last != s.Tag) {
-				p.answers, p.last = p.answers+1, s.Tag
+				p.answers, p.last, p.noted = p.answers+1, s.Tag, s.Wait || s.Custody
 				hops, bound = append(hops, p.from), append(bound, s)
 			}
 		}
@@ -145,7 +155,7 @@ func (t *paths) answer(sender transceiver.Addr, stubs []Stub, send func(to trans
 		}
 		bundle := t.bundle[:0]
 		for i := first; i < len(hops); i++ {
-			if hops[i] == to {
+			if hops[i] == to && bound[i].Wait == bound[first].Wait {
 				hops[i] = transceiver.Broadcast
 				if !slices.Contains(bundle, bound[i]) {
 					bundle = append(bundle, bound[i])

@@ -21,12 +21,16 @@ type Stub struct {
 	Ref     Ref
 	Custody bool
 	Tag     keys.Tag
+	// Wait holds for the whole frame, so wait notes never share one with other stubs.
+	Wait bool
 	// Tired says that a relay on the way back has no budget for ordinary resends. It holds for the whole frame, and no tag covers it.
 	Tired bool
 }
 
 // StubOf returns the part of a receipt that goes on the air.
-func StubOf(r report.Receipt) Stub { return Stub{Ref: RefOf(r.Report), Custody: r.Custody, Tag: r.Tag} }
+func StubOf(r report.Receipt) Stub {
+	return Stub{Ref: RefOf(r.Report), Custody: r.Custody, Wait: r.Wait, Tag: r.Tag}
+}
 
 // Receipts is one frame of stubs that share their next hop.
 type Receipts struct {
@@ -43,6 +47,7 @@ const (
 	receiptsDetour = 1 << 0
 	detoursShift   = 1
 	receiptsTired  = 1 << 3
+	receiptsWait   = 1 << 4
 	maxDetours     = 3
 	detourSize     = 3
 	stubSize       = 3 + keys.TagSize
@@ -58,7 +63,7 @@ func (r Receipts) Encode() []byte {
 		out = appendUint24(out, uint32(r.For))
 	}
 	for _, s := range r.Stubs {
-		out[0] |= flag(receiptsTired, s.Tired)
+		out[0] |= flag(receiptsTired, s.Tired) | flag(receiptsWait, s.Wait)
 		out = appendUint24(out, uint32(s.Ref)<<1|uint32(flag(1, s.Custody)))
 		out = binary.BigEndian.AppendUint64(out, uint64(s.Tag))
 	}
@@ -79,7 +84,8 @@ func ParseReceipts(payload []byte, buf []Stub) (Receipts, error) {
 	}
 	for ; len(in) > 0; in = in[stubSize:] {
 		r.Stubs = append(r.Stubs, Stub{
-			Ref: Ref(uint24(in) >> 1), Custody: in[2]&1 != 0, Tag: keys.Tag(binary.BigEndian.Uint64(in[3:])), Tired: payload[0]&receiptsTired != 0,
+			Ref: Ref(uint24(in) >> 1), Custody: in[2]&1 != 0, Tag: keys.Tag(binary.BigEndian.Uint64(in[3:])),
+			Tired: payload[0]&receiptsTired != 0, Wait: payload[0]&receiptsWait != 0,
 		})
 	}
 	return r, nil

@@ -214,15 +214,7 @@ func (r *Router) hearReceipts(now roster.Time, f transceiver.Frame) {
 		r.strikes.add(now, f.From, receiptReturned)
 	}
 	r.paths.answer(f.From, in.Stubs, func(to transceiver.Addr, stubs []Stub) {
-		if !stubs[0].Custody || r.paths.failsOver(stubs[0]) {
-			r.carrier.wellUntil = now.Add(r.plan.Period)
-		}
-		if !stubs[0].Custody {
-			r.receiptsUntil = now.Add(r.plan.Period)
-		}
-		if r.paths.cameLongWay(stubs[0]) {
-			r.countLongWay(now)
-		}
+		r.learnFrom(now, stubs[0])
 		if to == r.self {
 			for _, s := range stubs {
 				r.owner.Answered(now, s)
@@ -232,6 +224,22 @@ func (r *Router) hearReceipts(now roster.Time, f transceiver.Frame) {
 			r.port.Transmit(transceiver.Frame{From: r.self, To: to, Payload: Receipts{Stubs: stubs}.Encode()})
 		}
 	})
+}
+
+// learnFrom notes what a stub that passes shows of the storage nodes. A wait note does not show that one is connected.
+func (r *Router) learnFrom(now roster.Time, s Stub) {
+	if s.Wait {
+		return
+	}
+	if !s.Custody || r.paths.failsOver(s) {
+		r.carrier.wellUntil = now.Add(r.plan.Period)
+	}
+	if !s.Custody {
+		r.receiptsUntil = now.Add(r.plan.Period)
+	}
+	if r.paths.cameLongWay(s) {
+		r.countLongWay(now)
+	}
 }
 
 func (r *Router) here(now roster.Time) point {

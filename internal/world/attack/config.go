@@ -72,6 +72,8 @@ const (
 	DropBeforeAck Kind = "drop-before-ack"
 	// DropWithWitnesses also discards the reports that carry their digests.
 	DropWithWitnesses Kind = "drop-with-witnesses"
+	// AskToWait discards those too, and answers each with a wait note, as a node does whose receipts are only late.
+	AskToWait Kind = "ask-to-wait"
 	// AckUnreplicated acknowledges alarming readings without sending them to a backup.
 	AckUnreplicated Kind = "ack-unreplicated"
 	// ForgeRows, AlterRows, ReplayRows and DuplicateRows falsify its log and its answers.
@@ -102,7 +104,7 @@ var (
 	SensorKinds = []Kind{Masking, MaskAndLie, MaskQuietly, DropAlarming, DropVictim, DropInBadWeather, DropInTurns, DropAndVouch, DropBlind,
 		AlterDigests, AttractRoutes, InventDigests, SpoilAggregates, Contradict, SpoofReports, SpoofReceipts, DigestOnly, Flood, Frame}
 	StorageKinds = []Kind{Hide, DropBeforeAck, DropWithWitnesses, AckUnreplicated, ForgeRows, AlterRows, ReplayRows,
-		DuplicateRows, RewriteLog, TwoFaced, StallChallenges, LyingBackup, RefusingBackup, Swamp, Collude, HideBatches}
+		DuplicateRows, RewriteLog, TwoFaced, StallChallenges, LyingBackup, RefusingBackup, Swamp, Collude, HideBatches, AskToWait}
 )
 
 // Config is how an attacker behaves. A zero field takes its default.

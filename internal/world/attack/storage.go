@@ -105,13 +105,13 @@ func (t *capturedStorage) attackedOnce(s roster.Slot) {
 
 // refusal returns the attack that keeps a report out of the log, if any.
 func (t *capturedStorage) refusal(encoded []byte) (*activeAttack, *report.Report) {
-	p := t.doing(DropBeforeAck, DropWithWitnesses, AckUnreplicated, StallChallenges, Collude)
+	p := t.doing(DropBeforeAck, DropWithWitnesses, AskToWait, AckUnreplicated, StallChallenges, Collude)
 	if p == nil {
 		return nil, nil
 	}
 	r, err := report.Parse(t.Plan, encoded)
 	if err != nil || r.Subregion != p.Subregion || !p.wants(r.Slot) ||
-		!r.Alarming(t.Plan) && (p.Kind != DropWithWitnesses || !r.TellsOfAlarm(t.Plan)) {
+		!r.Alarming(t.Plan) && (p.Kind != DropWithWitnesses && p.Kind != AskToWait || !r.TellsOfAlarm(t.Plan)) {
 		return nil, nil
 	}
 	return p, r
@@ -131,6 +131,8 @@ func (t *capturedStorage) Hear(now roster.Time, encoded []byte) {
 	id := report.IDOf(encoded)
 	half := report.Receipt{Report: id, Slot: r.Slot, Tag: id.Share(t.ring.For(r.Sensor))}
 	switch p.Kind {
+	case AskToWait:
+		t.outlets.Air(now, []report.Receipt{{Report: id, Slot: r.Slot, Tag: id.WaitTag(t.ring.For(r.Sensor)), Wait: true}})
 	case AckUnreplicated:
 		t.outlets.Air(now, []report.Receipt{half})
 	case Collude:
@@ -217,7 +219,7 @@ func (t *capturedStorage) Send(to message.Addr, m *message.Message) {
 		m = &message.Message{Answer: t.falsify(m.Answer)}
 	case m.Receipts != nil:
 		m = &message.Message{Receipts: &message.Receipts{Peer: m.Receipts.Peer, List: t.fork.earned(m.Receipts.List)}}
-	case m.Carried != nil && t.doing(Hide, HideBatches, DropBeforeAck, DropWithWitnesses, StallChallenges, Collude) != nil:
+	case m.Carried != nil && t.doing(Hide, HideBatches, DropBeforeAck, DropWithWitnesses, AskToWait, StallChallenges, Collude) != nil:
 		return
 	case t.doing(Hide, HideBatches) != nil:
 		m = t.censor(m)

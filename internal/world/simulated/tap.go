@@ -128,7 +128,7 @@ func (t *tap) heard(now roster.Time, a *antenna, encoded []byte, ref routing.Ref
 }
 
 func (t *tap) sent(now roster.Time, a *antenna, stub routing.Stub) {
-	if stub.Custody {
+	if stub.Custody || stub.Wait {
 		return
 	}
 	settled := true

@@ -7,7 +7,7 @@ from drills.kit import drill, expect_an_orphan, open_alarms, scenario, strike, w
 from recording.run import Run
 
 PROVEN = ["hide", "two-faced", "alter-rows", "replay-rows", "rewrite-log", "forge-rows"]
-SUSPECTED = ["hide-batches", "drop-before-ack", "drop-with-witnesses", "ack-unreplicated", "stall-challenges"]
+SUSPECTED = ["hide-batches", "drop-before-ack", "drop-with-witnesses", "ask-to-wait", "ack-unreplicated", "stall-challenges"]
 HARMLESS = ["duplicate-rows", "lying-backup", "refusing-backup"]
 RELAYS = ["masking", "drop-alarming", "drop-in-turns", "drop-and-vouch", "drop-in-bad-weather", "attract-routes", "mask-and-lie", "mask-quietly"]
 RELAYS += ["drop-victim", "drop-blind", "alter-digests", "spoof-receipts", "invent-digests", "spoil-aggregates", "spoof-reports", "frame"]
