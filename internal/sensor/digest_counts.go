@@ -5,6 +5,8 @@ package sensor
 const (
 	// floodShare of their readings, or more, are alarming in a flood.
 	floodShare = 0.1
+	// From deepFloodShare on, storage may be gathering them: see roster.FloodWait.
+	deepFloodShare = 0.2
 	// outageShare of them, or more, are pleaded for when storage is down.
 	outageShare = 0.25
 )
@@ -29,5 +31,7 @@ func (g *digestCounts) fade() {
 }
 
 func (g *digestCounts) flood() bool { return g.alarming > floodShare*g.heard }
+
+func (g *digestCounts) deepFlood() bool { return g.alarming > deepFloodShare*g.heard }
 
 func (g *digestCounts) outage() bool { return g.pleas > outageShare*g.heard }

@@ -31,7 +31,15 @@ func (s *Sensor) timeReceipt(now roster.Time, e *entry, sent sending) {
 	if e.alarming || e.asCourier || s.gauge.flood() {
 		batch = usualUrgent
 	}
-	s.backhaul.Add(now.Sub(sent.back) - batch)
+	s.backhaul.Add(now.Sub(sent.back) - batch - s.gathering(e, sent))
+}
+
+// gathering returns how long a sending usually waits at storage for other alarming readings.
+func (s *Sensor) gathering(e *entry, sent sending) time.Duration {
+	if !e.alarming || sent.again || !s.gauge.deepFlood() {
+		return 0
+	}
+	return max(0, roster.FloodWait-sent.back.Sub(sent.at)/2)
 }
 
 // trusted is how many of a report's sendings are so likely to arrive that
@@ -52,6 +60,7 @@ func (s *Sensor) overdue(e *entry, routes ...route) (due roster.Time) {
 			// that took it at the first delay would cause the next ones.
 			batch += sent.back.Sub(sent.at)
 		}
+		batch += s.gathering(e, sent)
 		if slices.Contains(routes, sent.to) {
 			due = max(due, sent.back.Add(batch+s.backhaul.Usual()))
 		}

@@ -15,7 +15,7 @@ import (
 
 const (
 	// A batch costs a signature, three syncs and a dozen packets, so reports wait for
-	// roster.BatchWait to be batched with others. An alarming reading does not wait. Its digests
+	// roster.BatchWait to be batched with others. An alarming reading waits only in a deep flood. Its digests
 	// come from several witnesses together, so they wait only for flushDigestsAfter.
 	flushDigestsAfter = 50 * time.Millisecond
 	// When a flood makes every report urgent, batches keep to flushesPerSecond.
@@ -35,6 +35,7 @@ type intake struct {
 	flushAt   steady.Time
 	lastFlush steady.Time
 	flushes   catchup.Ration
+	flood     floodGauge
 	// flights are the batches whose receipts are not yet out, oldest first.
 	flights []*flight
 	// unconfirmed is when the first batch was flushed since a backup last confirmed one, or 0.
@@ -112,8 +113,11 @@ func (n *Node) Hear(now roster.Time, encoded []byte) {
 func (n *Node) admissible(encoded []byte) (report.Header, bool) {
 	h, err := report.ParseHeader(n.Plan, encoded)
 	near := h.Subregion >= n.Index-2 && h.Subregion <= n.Index+2
-	return h, err == nil && near && (n.told == 0 || n.Plan.TimeOf(h.Slot) <= max(n.hostNow, n.told.Add(n.now.Sub(n.toldAt))).Add(maxLead))
+	return h, err == nil && near && (n.told == 0 || n.Plan.TimeOf(h.Slot) <= n.leveeTime().Add(maxLead))
 }
+
+// leveeTime returns the later of the node's own clock and the control center's.
+func (n *Node) leveeTime() roster.Time { return max(n.hostNow, n.told.Add(n.now.Sub(n.toldAt))) }
 
 // accepting reports whether the node can log more. A report that it cannot is
 // not acknowledged, so its sensor sends it again.
@@ -148,6 +152,9 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) *entry {
 		n.recent[0].bySlot[slotVia{h.Slot, via}] = e
 	}
 	n.recent[0].byID[e.id] = e
+	if h.Attempt == 0 && h.Subregion == n.Index && h.Alarming(n.Plan) {
+		n.flood.count(n.now)
+	}
 
 	if len(n.open) == 0 {
 		n.flushAt = steady.Never
@@ -183,7 +190,7 @@ func (n *Node) flushBy(h *report.Header) steady.Time {
 	case !h.HasReading:
 		return max(soonest, n.now.Add(flushDigestsAfter))
 	case h.Alarming(n.Plan):
-		return soonest
+		return max(soonest, n.gathersUntil(h))
 	case h.Attempt > 0:
 		return n.now.Add(roster.ResendWait)
 	}

@@ -26,6 +26,7 @@ func (r *rig) flood(lasts, takes time.Duration) (f flooded) {
 	for at := step; at < lasts || len(confirmAt) > 0 || waitingSince > 0; at += step {
 		if at < lasts && at%(33*step) == 0 {
 			x := r.alarming(self)
+			x.Attempt = 1                                 // so that it does not wait for others anyway
 			x.X, x.Y = uint8(r.now>>28), uint8(r.now>>36) // so that no two are alike
 			r.node.Hear(r.now, r.seal(x))
 			if f.readings++; waitingSince == 0 {
@@ -98,7 +99,7 @@ func TestANodeWhoseBackupsAreGoneHoldsNoAlarmingReading(t *testing.T) {
 	version := r.status().Version
 	for i := range 60 {
 		x := r.alarming(self)
-		x.X = uint8(i)
+		x.X, x.Attempt = uint8(i), 1
 		r.node.Hear(r.now, r.seal(x))
 		if pushed := r.wait(0); i > 40 && len(pushed) == 0 {
 			t.Fatalf("reading %d waits", i)

@@ -12,6 +12,10 @@ const BatchWait = 3 * time.Second
 // ResendWait is that wait for any sending but a reading's first, which leaves time for more before the watermark.
 const ResendWait = time.Second
 
+// FloodWait is how old an alarming reading may grow, in a deep flood, while it waits for others to share its batch.
+// One that the radio has kept for longer goes at once, so the slowest readings surface no later for it.
+const FloodWait = 700 * time.Millisecond
+
 // Reaches reports whether control process c has a link with storage node n: whether n keeps a log that c follows.
 func (p *Plan) Reaches(c, n int) bool { return slices.ContainsFunc(p.Held(n), p.Followed(c).Contains) }
 

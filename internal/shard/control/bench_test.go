@@ -145,6 +145,9 @@ func (b *bench) start(who message.Addr, d *disk.Memory) {
 			Public: b.public(), Incarnation: b.starts, Disk: d, Out: outlet{b, who},
 			Air: func(_ roster.Time, receipts []report.Receipt) {
 				for _, r := range receipts {
+					if r.Wait { // it is neither a receipt nor a note of custody
+						continue
+					}
 					if last, sent := b.receipts[r.Report]; !sent || last.Custody || !r.Custody { // a note hides no receipt
 						b.receipts[r.Report] = r
 					}

@@ -1,0 +1,46 @@
+package storage
+
+import (
+	"math"
+	"time"
+
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
+)
+
+// A batch costs the same for one alarming reading as for several, and in a deep flood that is most of what a node does.
+// So they wait for each other there, until the oldest is roster.FloodWait old.
+
+const (
+	// deepFlood is the least of them a second for that. With fewer, most would wait in vain.
+	deepFlood = 1.5
+	// deepShare is their least share of a crowded subregion's readings. Sensors expect the wait from a little less.
+	deepShare = 0.225
+	// floodMemory is about how far back the rate is taken.
+	floodMemory = 10 * time.Second
+)
+
+// floodGauge is the rate at which the node has lately heard new alarming readings.
+type floodGauge struct {
+	perSecond float64
+	at        steady.Time
+}
+
+func (g *floodGauge) rate(now steady.Time) float64 {
+	return g.perSecond * math.Exp(-now.Sub(g.at).Seconds()/floodMemory.Seconds())
+}
+
+func (g *floodGauge) count(now steady.Time) {
+	g.perSecond, g.at = g.rate(now)+1/floodMemory.Seconds(), now
+}
+
+// gathersUntil returns how long an alarming reading may wait for others. No clock makes that longer than FloodWait.
+func (n *Node) gathersUntil(h *report.Header) steady.Time {
+	readings := float64(n.Plan.Sensors[n.Index]) / n.Plan.Period.Seconds()
+	if h.Attempt > 0 || n.flood.rate(n.now) < max(deepFlood, deepShare*readings) {
+		return n.now
+	}
+	age := max(0, n.leveeTime().Sub(n.Plan.TimeOf(h.Slot)))
+	return n.now.Add(roster.FloodWait - age)
+}
