@@ -108,11 +108,15 @@ func scenarioIn(dir string, set []string) (*scenario.Scenario, *roster.Plan, err
 	} else if missing {
 		return sc, nil, nil
 	}
-	if d, err := deploy.Open(dir); err == nil {
-		return sc, d.Plan, nil
+	// A story, a surge and a past count from the plan's start. So only a simulation's recording, which holds no network, gets the simulator's.
+	d, err := deploy.Open(dir)
+	if errors.Is(err, deploy.ErrNoNetwork) {
+		plan, err := sc.LastPlan(sim.Start.Add(-sc.Past.Length()))
+		return sc, plan, err
+	} else if err != nil {
+		return nil, nil, err
 	}
-	plan, err := sc.LastPlan(sim.Start.Add(-sc.Past.Length())) // only the simulator makes a scenario's changes
-	return sc, plan, err
+	return sc, d.Plan, nil
 }
 
 // scopeIn returns the flag's subregions as one run. Names are those of the directory's scenario, since no cluster need be running.
@@ -160,7 +164,7 @@ func newLoadTally(progress io.Writer) *loadTally {
 	return &loadTally{Streams: check.NewStreams(), Labels: map[api.Label]int{}, progress: progress, began: now, told: now}
 }
 
-func (t *loadTally) add(x *loadgen.Exchange) {
+func (t *loadTally) add(x *loadgen.Exchange, rows int) {
 	if x.Query.Class == loadgen.Odd { // many are rightly refused or unavailable
 		return
 	}
@@ -169,7 +173,7 @@ func (t *loadTally) add(x *loadgen.Exchange) {
 		wait, t.LastError = check.Infinite, x.Error
 	} else {
 		t.Answers++
-		t.Rows += len(x.Answer.Readings)
+		t.Rows += rows
 		t.Labels[x.Answer.Label]++
 	}
 	t.Askers.AddQuery(&x.Query, wait)

@@ -58,18 +58,22 @@ func bounds(q *loadgen.Query) (least, most float64) {
 }
 
 // parts checks an answer as a whole, and yields the parts that are this Checker's to check.
-func (j *judge) parts(x *loadgen.Exchange) iter.Seq[*part] {
+// The entries are those of the answer, or of the stream whose envelope it is.
+func (j *judge) parts(x *loadgen.Exchange, stream *streamSum) iter.Seq[*part] {
 	return func(yield func(*part) bool) {
 		a := j.open(x)
 		if a == nil {
 			return
 		}
-		rows, gaps, pending := x.Answer.Readings, x.Answer.Gaps, x.Answer.Pending
+		left := api.Entries{Gaps: x.Answer.Gaps, Pending: x.Answer.Pending, Readings: x.Answer.Readings}
+		entriesOf := func(subregion int) api.Entries { return takeEntries(&left, subregion) }
+		if stream != nil {
+			left, entriesOf = stream.stray(), stream.of
+		}
 		for i := range x.Answer.Subregions {
-			p := part{asked: a, Part: &x.Answer.Subregions[i]}
-			p.rows = take(&rows, func(r *api.Reading) bool { return r.Subregion == p.Subregion })
-			p.gaps = take(&gaps, func(g *api.Gap) bool { return g.Subregion == p.Subregion })
-			p.pending = take(&pending, func(e *api.Pending) bool { return e.Subregion == p.Subregion })
+			p := part{asked: a, Part: &x.Answer.Subregions[i], index: i}
+			entries := entriesOf(p.Subregion)
+			p.rows, p.gaps, p.pending = entries.Readings, entries.Gaps, entries.Pending
 			p.own = j.history.scope.Contains(p.Subregion)
 			p.healthy = j.history.healthy(p.Subregion, interval{a.answer.From, a.answer.To}) && j.history.healthy(p.Subregion, a.flight)
 			p.healthy = p.healthy && p.Subregion < j.history.existing(min(a.answer.To, a.answer.Watermark)-j.history.period)
@@ -78,6 +82,7 @@ func (j *judge) parts(x *loadgen.Exchange) iter.Seq[*part] {
 				return
 			}
 		}
+		rows, gaps, pending := left.Readings, left.Gaps, left.Pending
 		if len(rows) > 0 {
 			j.breach(rowsBelong, a.received, "row %+v is out of order or in no subregion of the %v", rows[0], a)
 		}

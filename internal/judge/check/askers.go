@@ -19,6 +19,8 @@ type Askers struct {
 	Viewers      Spread `json:"viewers"`
 	// Center is by what was asked for, with all that consoles ask as "console".
 	Center map[string]*CenterWaits `json:"center"`
+	// CenterUnavailable is of the healthy parts of its overviews and latest values. A quick reply is worth little without them.
+	CenterUnavailable Ratio `json:"center_healthy_unavailable"`
 }
 
 // StaffWaits are those of all the queries, and of the ones that asked no slowed storage node.
@@ -76,6 +78,7 @@ func (a *Askers) merge(o *Askers) {
 	for i, spread := range o.spreads() {
 		a.spreads()[i].Merge(spread)
 	}
+	a.CenterUnavailable.merge(o.CenterUnavailable)
 	for sort, waits := range o.Center {
 		a.center(sort).Wait.Merge(&waits.Wait)
 		a.center(sort).Bytes += waits.Bytes
@@ -102,7 +105,9 @@ func (a *Askers) String() string {
 	if a.Viewers.Count() > 0 {
 		b.WriteString(Line("viewers wait", "%v", &a.Viewers))
 	}
-	if len(a.Center) > 0 {
+	if a.CenterUnavailable.Of > 0 {
+		b.WriteString(Line("national center", "healthy parts unavailable: %v", a.CenterUnavailable))
+	} else if len(a.Center) > 0 {
 		b.WriteString("national center\n")
 	}
 	for _, sort := range slices.Sorted(maps.Keys(a.Center)) {
@@ -115,16 +120,16 @@ func (a *Askers) String() string {
 	return b.String()
 }
 
-// Call measures a request of the national center.
-func (c *Checker) Call(call *loadgen.Call) {
-	m := c.figures
-	if !m.history.owns(&loadgen.Query{}) {
-		return
-	}
-	if call.Error != "" {
+// call measures a request of the national center, given the healthy parts of its reply that were unavailable.
+func (m *figures) call(call *loadgen.Call, unavailable Ratio) {
+	own, measured := m.history.owns(&loadgen.Query{}), call.Due.Stamp() >= m.since
+	if own && call.Error != "" {
 		note(m.result.Errors, string(call.Route)+": "+call.Error)
 	}
-	if call.Due.Stamp() >= m.since {
+	if own && measured {
 		m.result.Askers.AddCall(call)
+	}
+	if measured {
+		m.result.Askers.CenterUnavailable.merge(unavailable)
 	}
 }

@@ -19,7 +19,7 @@ func (j *judge) carried(p *part) {
 		return
 	}
 	var shown Ratio
-	for _, r := range p.wanted {
+	for _, r := range j.wanted(p) {
 		if r.alarming() && taken.from < r.time && r.time <= taken.to {
 			shown.add(r.shown != 0)
 		}

@@ -79,8 +79,9 @@ func (c *Checker) Exchange(x *loadgen.Exchange) {
 	if x.Answer == nil {
 		return
 	}
-	for p := range c.judge.parts(x) {
+	for p := range c.judge.parts(x, nil) {
 		c.judge.part(p)
+		c.figures.detection.part(p, c.judge.wanted)
 		c.figures.part(p, measured)
 	}
 }
@@ -88,7 +89,7 @@ func (c *Checker) Exchange(x *loadgen.Exchange) {
 // Hasty checks an answer that its server has not sent, but asked for again, because a gap in it is not yet overdue.
 // Every other rule holds for it. No client has it, so it is in no figure.
 func (c *Checker) Hasty(x *loadgen.Exchange) {
-	for p := range c.judge.parts(x) {
+	for p := range c.judge.parts(x, nil) {
 		p.unsent = true
 		c.judge.part(p)
 	}

@@ -47,7 +47,7 @@ func (d *detection) attacked(e *truth.Event) {
 	}
 }
 
-func (d *detection) part(p *part) {
+func (d *detection) part(p *part, wanted func(*part) []*reading) {
 	liar := d.liars[p.Subregion]
 	if liar == nil {
 		return
@@ -55,7 +55,7 @@ func (d *detection) part(p *part) {
 	if liar.Suspect == nil && p.Label == api.Suspect && p.received >= liar.FirstLie {
 		liar.Suspect = new(p.received)
 	}
-	if p.Label != api.Unavailable && slices.ContainsFunc(p.wanted, func(r *reading) bool {
+	if p.Label != api.Unavailable && slices.ContainsFunc(wanted(p), func(r *reading) bool {
 		return r.time <= p.answer.Watermark && before(r.hidden, p.flight.from) && r.acknowledged != 0
 	}) {
 		liar.Unflagged.add(p.Label != api.Suspect)

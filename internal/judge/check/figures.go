@@ -138,7 +138,6 @@ func (m *figures) excused(x *loadgen.Exchange) bool {
 
 // part measures one that the judge has seen.
 func (m *figures) part(p *part, measured bool) {
-	m.detection.part(p)
 	if !p.own {
 		return
 	}

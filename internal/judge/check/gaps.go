@@ -48,7 +48,7 @@ func (j *judge) gap(p *part, g *api.Gap) {
 			break
 		}
 		for version := r; version != nil; version = version.other {
-			isRow = isRow || version.row == j.stamp
+			isRow = isRow || j.hasRow(version)
 			if !g.OutOfRange {
 				version.gap = j.stamp
 			}

@@ -14,14 +14,14 @@ type judge struct {
 
 	// stamp numbers the part being checked; see reading.
 	stamp uint64
-	// wanted is scratch space for that part.
-	wanted []*reading
+	// absent is scratch space for that part.
+	absent []*reading
 	// So is warmed. warmth only keeps the compiler from dropping the reads of warm.
 	warmed []*sensor
 	warmth uint64
 
 	// sums holds what each stream's events add up to.
-	sums map[string]*api.Answer
+	sums map[string]*streamSum
 	// views holds what has been shown to the observers of each scope.
 	views map[roster.Span]*view
 	// aboutProcess has the kind of each alarm that was shown with no subregion, by id.
@@ -39,7 +39,7 @@ type judge struct {
 
 func newJudge(h *history) *judge {
 	return &judge{
-		history: h, verdict: newVerdict(), sums: map[string]*api.Answer{}, views: map[roster.Span]*view{}, poorSpells: map[*fault]siteTally{},
+		history: h, verdict: newVerdict(), sums: map[string]*streamSum{}, views: map[roster.Span]*view{}, poorSpells: map[*fault]siteTally{},
 		aboutProcess: map[string]api.AlarmKind{}, alarmed: map[int]interval{}, framed: map[string]bool{}, accused: map[string]bool{},
 		dangers:  dangers{judged: map[any]bool{}, owed: map[dangerDue]api.Time{}, calm: map[dangerDue]api.Time{}, past: map[dangerDue]*hindsight{}},
 		silences: silences{judged: map[alarmPlace]bool{}, inSight: map[nodeView]api.Time{}},

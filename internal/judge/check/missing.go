@@ -10,11 +10,11 @@ import (
 // missing judges each wanted reading up to the watermark that is not a row.
 func (j *judge) missing(p *part) {
 	sent := p.flight.from
-	for _, r := range p.wanted {
+	for _, r := range p.absent {
 		if r.time > p.answer.Watermark {
 			break
 		}
-		if r.row == j.stamp || !j.owed(r, sent) {
+		if !j.owed(r, sent) {
 			continue
 		}
 		what := r.describe
@@ -54,9 +54,9 @@ func (j *judge) retained(p *part) {
 		return
 	}
 	recovered := h.recovered(p.Subregion, p.flight)
-	for _, r := range p.wanted {
+	for _, r := range p.absent {
 		switch {
-		case r.row == j.stamp || r.time <= expired || h.ignored(r, p.flight) || !j.owed(r, p.flight.from):
+		case r.time <= expired || h.ignored(r, p.flight) || !j.owed(r, p.flight.from):
 		case recovered && before(r.acknowledged, p.flight.from-recovery) && !h.mayBeLost(r, p.flight) && !j.awaitsRefill(r, p):
 			j.broke(nothingExpires, p, "%v is missing", lazyText(r.describe))
 		case r.gap != j.stamp && r.time <= p.answer.Watermark && h.controlsHave(r, r.shown, p.flight):

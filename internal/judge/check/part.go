@@ -10,11 +10,13 @@ import (
 type part struct {
 	*asked
 	*api.Part
+	// index is its place among the answer's.
+	index   int
 	rows    []api.Reading
 	gaps    []api.Gap
 	pending []api.Pending
-	// wanted is the readings that belong in it, in order of time, once the judge has found them.
-	wanted []*reading
+	// absent is the readings that belong in it and are not among its rows, in order of time, once the judge has found them.
+	absent []*reading
 	// bygone counts its slots in the past that the network was started with.
 	bygone int
 	// own says that it is in the Checker's scope, and healthy that no fault or attacker was near.
@@ -24,9 +26,10 @@ type part struct {
 }
 
 func (j *judge) part(p *part) {
-	j.stamp++
+	if j.stamp++; uint32(j.stamp) == 0 { // which is a new mark's
+		j.stamp++
+	}
 	j.past(p)
-	j.want(p)
 	j.warm(p)
 	j.rows(p)
 	for i := range p.gaps {
@@ -52,72 +55,6 @@ func (j *judge) part(p *part) {
 		j.suspicion(p)
 		j.counted(p)
 	}
-}
-
-// want finds the readings that belong in the part.
-func (j *judge) want(p *part) {
-	s := &j.history.subregions[p.Subregion].series[p.kind]
-	first := s.after(p.answer.From)
-	least, most, filtered := p.least, p.most, p.filtered()
-	j.wanted = j.wanted[:0]
-	for i, value := range s.values[first:max(first, s.after(p.answer.To))] {
-		if value >= least && value <= most && (!filtered || j.passes(p.asked, s.readings[first+i])) {
-			j.wanted = append(j.wanted, s.readings[first+i])
-		}
-	}
-	p.wanted = j.wanted
-}
-
-// rows matches the part's rows with the wanted readings; both are in order of time.
-func (j *judge) rows(p *part) {
-	wanted := p.wanted
-next:
-	for i := range p.rows {
-		row := &p.rows[i]
-		for len(wanted) > 0 && wanted[0].time < row.Time {
-			wanted = wanted[1:]
-		}
-		for _, r := range wanted {
-			if r.time != row.Time {
-				break
-			}
-			if r.sensor.id == row.Sensor && r.value == row.Value && r.row != j.stamp {
-				j.isRow(p, row, r)
-				continue next
-			}
-		}
-		j.misplacedRow(p, row)
-	}
-}
-
-// isRow notes that a row shows a reading.
-func (j *judge) isRow(p *part, row *api.Reading, r *reading) {
-	r.row = j.stamp
-	earliest(&r.returned, p.received)
-	earliest(&r.shown, p.received)
-	j.rowKM(p, row, r)
-}
-
-func (j *judge) misplacedRow(p *part, row *api.Reading) {
-	if !p.wants(row.Value) || !p.inWindow(row.Time) || !p.wantsSensor(row.Sensor) {
-		j.broke(rowsBelong, p, "row %+v was not asked for", *row)
-		return
-	}
-	if !j.knows(row.Sensor, row.Time) {
-		return
-	}
-	for r := j.history.sensor(row.Sensor).at(row.Time); r != nil; r = r.other {
-		if r.value == row.Value && int(r.subregion) == row.Subregion {
-			if p.query.KM != nil && r.row != j.stamp && r.sensor.kind == p.kind && !j.passes(p.asked, r) {
-				j.isRow(p, row, r) // it may lie at the edge of the range
-				return
-			}
-			r.row = j.stamp
-			j.broke(rowsBelong, p, "row %+v is repeated, out of order or of the other kind", *row)
-			return
-		}
-	}
-	j.broke(nothingForged, p, "row %+v was never produced", *row)
 }
 
 // knows reports whether the Checker would hold the truth about such a reading.

@@ -77,10 +77,8 @@ func (j *judge) leftOut(a *asked, asked []int) (answered []int) {
 		if s >= len(j.history.subregions) {
 			continue
 		}
-		p := part{asked: a, Part: &api.Part{Subregion: s}}
-		j.want(&p)
-		if len(p.wanted) > 0 {
-			j.breach(answersTheQuery, a.received, "subregion %d has no part, but has %v: %v", s, lazyText(p.wanted[0].describe), a)
+		if wanted := j.wanted(&part{asked: a, Part: &api.Part{Subregion: s}}); len(wanted) > 0 {
+			j.breach(answersTheQuery, a.received, "subregion %d has no part, but has %v: %v", s, lazyText(wanted[0].describe), a)
 		}
 	}
 	return answered

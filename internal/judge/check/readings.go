@@ -17,8 +17,8 @@ type reading struct {
 	value float64
 	// km is where it was taken, or 0 if the truth does not say.
 	km float64
-	// row and gap hold the judge's stamp if the part being checked has the
-	// reading as a row, or as a gap.
+	// gap holds the judge's stamp if the part being checked has the reading as a gap.
+	// row may hold it for a row: see hasRow.
 	row, gap uint64
 	// returned is when an answer first had it as a row, and shown when one
 	// first had it as a row or with its band.
@@ -97,10 +97,10 @@ func (s *sensor) at(t api.Time) *reading {
 }
 
 // series is one subregion's readings of one kind in order of time, in columns
-// because every part of every answer scans the values.
+// because every part of every answer scans the times and marks.
 type series struct {
 	times    []api.Time
-	values   []float64
+	marks    []mark
 	readings []*reading
 }
 
@@ -174,7 +174,7 @@ func (h *history) produced(e *truth.Event) error {
 	for i > 0 && s.times[i-1] > e.Time {
 		i--
 	}
-	s.times, s.values = slices.Insert(s.times, i, e.Time), slices.Insert(s.values, i, e.Value)
+	s.times, s.marks = slices.Insert(s.times, i, e.Time), slices.Insert(s.marks, i, mark{value: e.Value, sensor: int32(e.Sensor)})
 	s.readings = slices.Insert(s.readings, i, r)
 
 	// A captured sensor may date a reading as it likes, so it moves no clock.
@@ -203,7 +203,7 @@ func (h *history) forget(last func([]*reading)) {
 		for k := range h.subregions[p].series {
 			s := &h.subregions[p].series[k]
 			old := s.after(h.forgotten)
-			s.times, s.values = slices.Delete(s.times, 0, old), slices.Delete(s.values, 0, old)
+			s.times, s.marks = slices.Delete(s.times, 0, old), slices.Delete(s.marks, 0, old)
 			s.readings = slices.Delete(s.readings, 0, old)
 		}
 	}

@@ -98,6 +98,7 @@ func Recorded(ctx context.Context, files Files, o Options) (*Result, error) {
 		switch {
 		case it.Exchange != nil:
 			c.Exchange(it.Exchange)
+			it.Exchange.Release()
 		case it.Streamed != nil:
 			c.Streamed(it.Streamed)
 		case it.Call != nil:

@@ -23,25 +23,25 @@ func (c *Checker) Streamed(e *loadgen.Streamed) {
 	}
 	sum := j.sums[e.Name]
 	if sum == nil {
-		sum = new(api.Answer)
+		sum = new(streamSum)
 		j.sums[e.Name] = sum
 	}
-	if err := sum.Apply(e.Event); err != nil {
+	if err := sum.apply(e.Event); err != nil {
 		j.breach(eventsAddUp, e.Received.Stamp(), "stream %s: %v", e.Name, err)
 		delete(j.sums, e.Name)
 		return
 	}
 	switch event := e.Event; {
 	case event.Answer != nil:
-		j.pushed(e, sum, &api.Entries{Gaps: sum.Gaps, Pending: sum.Pending, Readings: sum.Readings})
+		j.pushed(e, &sum.envelope, &api.Entries{Gaps: event.Answer.Gaps, Pending: event.Answer.Pending, Readings: event.Answer.Readings})
 	case event.Change != nil:
-		j.pushed(e, sum, &event.Change.Entries)
+		j.pushed(e, &sum.envelope, &event.Change.Entries)
 		if event.Change.Late != nil {
-			j.pushed(e, sum, event.Change.Late)
+			j.pushed(e, &sum.envelope, event.Change.Late)
 		}
 	default:
-		x := &loadgen.Exchange{Query: e.Query, Sent: j.asked(e), Received: e.Received, Answer: sum, Label: event.Label, Server: e.Server}
-		for p := range j.parts(x) {
+		x := &loadgen.Exchange{Query: e.Query, Sent: j.asked(e), Received: e.Received, Answer: &sum.envelope, Label: event.Label, Server: e.Server}
+		for p := range j.parts(x, sum) {
 			j.part(p)
 		}
 	}
@@ -54,7 +54,7 @@ func (j *judge) asked(e *loadgen.Streamed) roster.Time {
 	troubled := slices.ContainsFunc(h.controls, func(f *fault) bool {
 		return f.overlaps(lately) && f.mayBeOf(e.Server)
 	})
-	stale := asked < received-millis(api.LabelPatience+4*h.options.RoundTrip)-h.skew && !h.leftToPoorSite(j.sums[e.Name].Subregions, lately)
+	stale := asked < received-millis(api.LabelPatience+4*h.options.RoundTrip)-h.skew && !h.leftToPoorSite(j.sums[e.Name].envelope.Subregions, lately)
 	if !troubled && (stale || asked > received+h.skew+h.lead(e.Server, lately)) {
 		j.breach(labelsAreFresh, received, "stream %s has a label for %v", e.Name, asked)
 	}

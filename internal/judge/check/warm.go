@@ -1,12 +1,9 @@
 package check
 
-// warm reads what the check of a part is about to: the judge would otherwise spend most of its time waiting for
+// warm reads what the check of a part's gaps is about to: the judge would otherwise spend most of its time waiting for
 // one reading after another to come from memory. In loops this short, the processor waits for many at once.
 func (j *judge) warm(p *part) {
 	var sum uint64
-	for _, r := range p.wanted {
-		sum += r.row + uint64(r.sensor.id)
-	}
 	sensors := j.warmed[:0]
 	for i := range p.gaps {
 		sensors = append(sensors, j.history.sensor(p.gaps[i].Sensor))

@@ -37,6 +37,9 @@ type Call struct {
 	Due, Sent, Received roster.Time
 	Bytes               int
 	Error               string
+	// Overview or Latest is the reply to that route, once the Call has been played back.
+	Overview *api.Overview
+	Latest   *api.Latest
 }
 
 // PlannedCall is a Call that has yet to be made, and how long after the start of the load it is due.
@@ -153,19 +156,35 @@ func (r *runner) call(ctx context.Context, calls iter.Seq[PlannedCall], out chan
 			defer inFlight.Add(-1)
 			ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), due.Add(timeout))
 			defer cancel()
-			call.make(ctx, c)
-			out <- arrival{Entry: Entry{Call: call}}
+			r.hand(Entry{Call: call}, call.make(ctx, c), out)
 		})
 	}
 }
 
-func (call *Call) make(ctx context.Context, c *client.Client) {
+// make returns the reply, if there is one to check.
+func (call *Call) make(ctx context.Context, c *client.Client) *client.Reply {
 	path := url.URL{Path: "/v1/" + string(call.Route), RawQuery: call.Parameters}
 	reply, err := c.Do(ctx, http.MethodGet, path.String(), nil)
 	if call.Received = now(); err != nil {
 		call.Error = err.Error()
-		return
+		return nil
 	}
-	call.Bytes = len(reply.Body)
+	if call.Bytes = len(reply.Body); call.Route == Overview || call.Route == Latest {
+		return reply
+	}
 	reply.Release()
+	return nil
+}
+
+// decode completes a call from its reply's body.
+func (call *Call) decode(body []byte) {
+	var err error
+	if call.Route == Overview {
+		err = client.Decode(body, &call.Overview)
+	} else {
+		err = client.Decode(body, &call.Latest)
+	}
+	if err != nil {
+		call.Overview, call.Latest, call.Error = nil, nil, err.Error()
+	}
 }

@@ -15,16 +15,21 @@ import (
 const (
 	// ratePerRecorder is the queries a second that one core can record in an outage, with plenty to spare.
 	ratePerRecorder = 600
-	mostRecorders   = 16
+	// floodCost is how many such queries one in a flood counts as.
+	floodCost     = 3
+	mostRecorders = 16
 	// A query fails unsent while this many answers, or bytes of them, wait for a recorder.
 	mostUnrecorded, mostUnrecordedBytes = 1 << 16, 4 << 30
 )
 
-func recordersFor(rate float64) int {
+func recordersFor(rate float64, flood bool) int {
+	if flood {
+		rate *= floodCost
+	}
 	return min(1+int(min(rate/ratePerRecorder, mostRecorders-1)), (runtime.GOMAXPROCS(0)+1)/2)
 }
 
-// arrival is an entry on its way to a recording. If it has a reply, its Exchange has yet to be read from that.
+// arrival is an entry on its way to a recording. If it has a reply, its Exchange or Call has yet to be read from that.
 type arrival struct {
 	Entry
 	reply *client.Reply
@@ -39,35 +44,44 @@ func (x *Exchange) decode(body []byte, answer *api.Answer) {
 	x.Answer = answer
 }
 
-// take shows an arrival to Each, and records it. Only Each needs its answer decoded.
-func (r *runner) take(a arrival, recorder *Recorder, room *api.Answer) error {
-	if a.Exchange != nil && r.Each != nil {
-		if a.reply != nil {
-			a.Exchange.decode(a.reply.Body, room)
+// take records an arrival, and shows it to Each or EachCall. Only Each needs an answer decoded.
+func (r *runner) take(a arrival, recorder *Recorder, room *api.Answer) (err error) {
+	x, rows := a.Exchange, 0
+	if a.reply != nil {
+		defer a.reply.Release()
+		r.unrecordedBytes.Add(-int64(cap(a.reply.Body)))
+	}
+	switch {
+	case a.reply == nil:
+		err = recorder.Write(a.Entry)
+	case a.Call != nil:
+		err = recorder.encoder.Encode(&stored{Call: a.Call, CallBody: a.reply.Body})
+	default:
+		var rest []byte
+		if rows, rest, err = recorder.writeBody(x, a.reply.Body); r.Each != nil {
+			x.decode(rest, room)
 		}
-		r.each.Lock()
-		r.Each(a.Exchange)
-		r.each.Unlock()
+	}
+	r.each.Lock()
+	defer r.each.Unlock()
+	if x != nil && r.Each != nil {
+		if x.Answer != nil {
+			rows, x.Answer.Readings = rows+len(x.Answer.Readings), x.Answer.Readings[:0]
+		}
+		r.Each(x, rows)
 	}
 	if a.Call != nil && r.EachCall != nil {
-		r.each.Lock()
 		r.EachCall(a.Call)
-		r.each.Unlock()
 	}
-	if a.reply == nil {
-		return recorder.Write(a.Entry)
-	}
-	defer a.reply.Release()
-	r.unrecordedBytes.Add(-int64(cap(a.reply.Body)))
-	return recorder.writeBody(a.Exchange, a.reply.Body)
+	return err
 }
 
-// hand passes an exchange on to the recorders, with its reply if it has one.
-func (r *runner) hand(x *Exchange, reply *client.Reply, out chan<- arrival) {
+// hand passes an exchange or a call on to the recorders, with its reply if it has one.
+func (r *runner) hand(e Entry, reply *client.Reply, out chan<- arrival) {
 	if reply != nil {
 		r.unrecordedBytes.Add(int64(cap(reply.Body)))
 	}
-	out <- arrival{Entry{Exchange: x}, reply}
+	out <- arrival{e, reply}
 }
 
 // record writes arrivals to a new file until there are no more.

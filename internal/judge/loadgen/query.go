@@ -53,6 +53,9 @@ type Exchange struct {
 	Label *api.Labeling
 	// Server is the control process that took the query, if that is known.
 	Server *int
+
+	// room holds the Answer's rows, if it was played back.
+	room *[]api.Reading
 }
 
 // Headers are an answer's Levee-Label and Levee-Watermark, and its status.

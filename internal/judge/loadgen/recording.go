@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -73,8 +74,9 @@ type stored struct {
 	Due, Sent, Received roster.Time
 	Error               string
 	Headers             *Headers
-	// An answer is either the Body that came, or an Answer.
+	// An answer is either the Body that came, less any first Rows, or an Answer.
 	Body *phrased
+	Rows *shelved
 	// Answer lacks the gaps and pending entries, which are beside it. Up to release 0.4.0 they were in Banded, as JSON.
 	Answer  *storedAnswer
 	Gaps    []storedGap
@@ -85,6 +87,7 @@ type stored struct {
 
 	Observation *Observation
 	Call        *Call
+	CallBody    []byte
 }
 
 // storedAnswer has what a client gets of an api.Answer, under the same names. That also has fields for control processes, which gob may refuse.
@@ -139,7 +142,10 @@ func (x *Exchange) storeBare() *stored {
 	}
 }
 
-func (s *stored) entry(phrases *phraseReader) (Entry, error) {
+func (p *Playback) entry(s *stored) (Entry, error) {
+	if s.Call != nil && s.CallBody != nil {
+		s.Call.decode(s.CallBody)
+	}
 	if s.Observation != nil || s.Call != nil {
 		return Entry{Observation: s.Observation, Call: s.Call}, nil
 	}
@@ -158,10 +164,7 @@ func (s *stored) entry(phrases *phraseReader) (Entry, error) {
 	switch {
 	case err != nil:
 	case s.Body != nil:
-		var body []byte
-		if body, err = phrases.read(s.Body); err == nil {
-			x.decode(body, new(api.Answer))
-		}
+		err = p.readBody(x, s)
 	case x.Answer == nil:
 	case s.Banded != nil:
 		var b banded
@@ -173,12 +176,44 @@ func (s *stored) entry(phrases *phraseReader) (Entry, error) {
 	return Entry{Exchange: x}, err
 }
 
+// readBody gives an exchange the answer in a recorded body, or the error that makes that unreadable.
+func (p *Playback) readBody(x *Exchange, s *stored) error {
+	body, err := p.phrases.read(s.Body)
+	if err != nil {
+		return err
+	}
+	if x.decode(body, new(api.Answer)); s.Rows == nil {
+		return nil
+	}
+	room, _ := rowRooms.Get().(*[]api.Reading)
+	if room == nil {
+		room = new([]api.Reading)
+	}
+	if *room, err = p.shelves.read((*room)[:0], x.Query.Kind, s.Rows); err == nil && x.Answer != nil && len(*room) > 0 {
+		*room = append(*room, x.Answer.Readings...)
+		x.Answer.Readings, x.room = *room, room
+	}
+	return err
+}
+
+// rowRooms holds the memory of answers that have been released. A flood's rows would otherwise keep the collector busy.
+var rowRooms sync.Pool
+
+// Release gives up the rows of an answer that was played back, so that a later one can use their memory. It need not be called.
+func (x *Exchange) Release() {
+	if x.room != nil {
+		rowRooms.Put(x.room)
+		x.Answer, x.room = nil, nil
+	}
+}
+
 // Recorder writes one recording. It is not safe for concurrent use.
 type Recorder struct {
 	file       *os.File
 	compressor *zstd.Encoder
 	encoder    *gob.Encoder
 	phrases    phraseWriter
+	shelves    shelfWriter
 }
 
 // NewRecorder creates a recording.
@@ -210,10 +245,16 @@ func (r *Recorder) Write(e Entry) error {
 }
 
 // writeBody adds an exchange whose answer is left for the playback to decode.
-func (r *Recorder) writeBody(x *Exchange, body []byte) error {
+// It returns how many rows it has taken out of the body, and the rest of that, which is good until the next call.
+func (r *Recorder) writeBody(x *Exchange, body []byte) (rows int, rest []byte, _ error) {
 	s := x.storeBare()
-	s.Body = r.phrases.write(body)
-	return r.encoder.Encode(s)
+	if fitsShelves(&x.Query.Query) {
+		s.Rows, body = r.shelves.write(x.Query.Kind, body)
+	}
+	if s.Body = r.phrases.write(body); s.Rows != nil {
+		rows = s.Rows.Rows
+	}
+	return rows, body, r.encoder.Encode(s)
 }
 
 // Flush makes all that was written readable.
@@ -227,6 +268,7 @@ type Playback struct {
 	Header  Header
 	decoder *gob.Decoder
 	phrases phraseReader
+	shelves shelfReader
 }
 
 // NewPlayback reads a recording's Header.
@@ -257,5 +299,5 @@ func (p *Playback) Next() (Entry, error) {
 	} else if err != nil {
 		return Entry{}, err
 	}
-	return s.entry(&p.phrases)
+	return p.entry(&s)
 }

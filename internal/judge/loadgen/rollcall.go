@@ -78,7 +78,7 @@ func (r *runner) callRoll(ctx context.Context, out chan<- arrival) {
 					x.decode(reply.Body, new(api.Answer))
 				}
 				r.Roll.Answered(x)
-				r.hand(x, reply, out)
+				r.hand(Entry{Exchange: x}, reply, out)
 				return nil
 			})
 		}

@@ -41,8 +41,9 @@ type Options struct {
 	Owned func(control int) roster.Span
 	// Dir is the cluster's directory. The recordings go in its Folder.
 	Dir string
-	// Each, if set, is shown every exchange, one at a time. It must keep nothing of the answer.
-	Each func(*Exchange)
+	// Each, if set, is shown every exchange, one at a time, with the number of its rows.
+	// The answer lacks those, and Each must keep nothing of it.
+	Each func(x *Exchange, rows int)
 	// EachStreamed is the same for the events of every stream.
 	EachStreamed func(*Streamed)
 	// EachCall is the same for the national center's calls.
@@ -100,7 +101,7 @@ func Run(ctx context.Context, o Options) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	exchanges, observations := make(chan arrival, 2*mostUnrecorded), make(chan arrival, 16)
-	for i := range recordersFor(o.Mix.HighestRate(status.Subregions)) {
+	for i := range recordersFor(o.Mix.HighestRate(status.Subregions), len(o.Mix.Flooded) > 0) {
 		group.Go(func() error { return r.record(fmt.Sprint("-", i, ExchangesSuffix), exchanges) })
 	}
 	group.Go(func() error { return r.record(ObservationsSuffix, observations) })
@@ -157,7 +158,7 @@ func (r *runner) send(ctx context.Context, generator *Generator, out chan<- arri
 		}
 		if x.Error != "" {
 			x.Sent, x.Received = now(), now()
-			r.hand(x, nil, out)
+			r.hand(Entry{Exchange: x}, nil, out)
 			continue
 		}
 		inFlight.Add(1)
@@ -165,7 +166,7 @@ func (r *runner) send(ctx context.Context, generator *Generator, out chan<- arri
 			defer inFlight.Add(-1)
 			ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), due.Add(timeout))
 			defer cancel()
-			r.hand(x, ask(ctx, r.clients.of(x.Query.Asker, n), x), out)
+			r.hand(Entry{Exchange: x}, ask(ctx, r.clients.of(x.Query.Asker, n), x), out)
 		})
 	}
 }

@@ -251,8 +251,9 @@ func (m *mapping) moveTarget(t Target, before, after *roster.Plan) Target {
 	case Control:
 		shard := after.ShardOf(m.move(before.Owned(t.Index).First))
 		t.Index = shard*after.Replicas + t.Index%before.Replicas
-	default:
+	case Radio, Sensors: // a smaller levee has fewer of these processes
 		t.Index = t.Index * min(m.to, m.from) / m.from
+	default: // a site and the cluster have no place along the levee
 	}
 	return t
 }

@@ -85,3 +85,26 @@ func TestTimeline(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestResizeLeavesWhatHasNoPlaceAlongTheLevee(t *testing.T) {
+	for _, n := range []int{2, 20, 199, 400} {
+		s, err := Parse("f.yaml", []byte(`
+deployment: {replicas: 3}
+faults:
+- {what: kill, who: site 1}
+- {what: degrade, who: site 2, loss: 0.1}
+- {what: kill, who: control 2}
+- {what: restart, who: cluster}
+- {what: kill, who: storage 199}
+`))
+		if err == nil {
+			err = s.Resize(n)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, want := fmt.Sprint(s.Faults[:4]), "[kill site 1 degrade site 2 kill control 2 restart cluster]"; got != want {
+			t.Errorf("%d subregions: got %s, want %s", n, got, want)
+		}
+	}
+}

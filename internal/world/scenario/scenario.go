@@ -155,12 +155,19 @@ func (s *Scenario) Attacks(plan *roster.Plan) []attack.Attack {
 
 // Field returns where the sensors are and what they measure.
 func (s *Scenario) Field(plan *roster.Plan) (*field.Field, error) {
-	source, err := values.New(s.Water(plan), s.Seed, plan)
+	source, err := s.source(plan)
 	if err != nil {
 		return nil, err
 	}
-	source.GivePast(s.Past.Length(), s.pastSurges(plan))
 	return field.New(plan, s.Seed, s.Mobility, source.Probe)
+}
+
+func (s *Scenario) source(plan *roster.Plan) (*values.Source, error) {
+	source, err := values.New(s.Water(plan), s.Seed, plan)
+	if err == nil {
+		source.GivePast(s.Past.Length(), s.pastSurges(plan))
+	}
+	return source, err
 }
 
 // WithoutSecrets returns a copy that lacks what only a control process may know.
