@@ -82,6 +82,16 @@ func surfaceOf(m *Minute) *Spread { return &m.Surface }
 
 func waitOf(m *Minute) *Spread { return &m.Wait }
 
+func (ds Districts) sum(figure func(*Minute) *Spread) *Spread {
+	all := new(Spread)
+	for _, d := range ds {
+		for _, m := range d.Minutes {
+			all.Merge(figure(m))
+		}
+	}
+	return all
+}
+
 // worst returns nil if nothing was measured. Of equals, it takes the first district and then the first minute.
 func (ds Districts) worst(figure func(*Minute) *Spread) (worst *WorstMinute) {
 	for i, d := range ds {
@@ -104,16 +114,10 @@ func (ds Districts) table() string {
 	var b strings.Builder
 	out := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
 	row := func(name string, some Districts) {
-		var surface, wait Spread
-		for _, d := range some {
-			for _, m := range d.Minutes {
-				surface.Merge(&m.Surface)
-				wait.Merge(&m.Wait)
-			}
-		}
+		surface, wait := some.sum(surfaceOf), some.sum(waitOf)
 		if surface.Count()+wait.Count() > 0 {
-			fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%s\t%d\t%s\t%s\t\n", name, surface.Count(), quantileText(&surface, 0.5), some.worst(surfaceOf).p99Text(),
-				quantileText(&surface, 1), wait.Count(), quantileText(&wait, 0.5), quantileText(&wait, 0.99))
+			fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%s\t%d\t%s\t%s\t\n", name, surface.Count(), quantileText(surface, 0.5), some.worst(surfaceOf).p99Text(),
+				quantileText(surface, 1), wait.Count(), quantileText(wait, 0.5), quantileText(wait, 0.99))
 		}
 	}
 	const columns = "\talarming\tsurface p50\t%s\tworst\tqueries\twait p50\tp99\t\n"

@@ -117,8 +117,8 @@ func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since 
 	info := c.Info()
 	during, stop := context.WithCancel(ctx)
 	var beside sync.WaitGroup
-	beside.Go(func() { r.Usage = measure(during, o.Dir, since) })
-	var operatorErr error
+	var meterErr, operatorErr error
+	beside.Go(func() { meterErr = r.measure(during, o.Dir, config, since) })
 	if o.Acknowledge {
 		beside.Go(func() { operatorErr = acknowledge(during, config) })
 	}
@@ -147,7 +147,7 @@ func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since 
 		o.Notify(fmt.Sprint("no radio figures: ", radioErr))
 	}
 	r.Void = r.Radio != nil && (r.Radio.LagP99Ms > radiohost.MostLag.Milliseconds() || r.Radio.OverloadedSeconds > 0)
-	return errors.Join(err, operatorErr)
+	return errors.Join(err, meterErr, operatorErr)
 }
 
 func radioFigures(ctx context.Context, c *cluster.Cluster) (*radiohost.Figures, error) {

@@ -8,7 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
-	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/lab/usage"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/radiohost"
 	"example.com/levee/internal/world/scenario"
@@ -35,7 +35,12 @@ type Report struct {
 	*check.Result
 	// Radio covers the warm-up too. It is nil if a radio process was down at the end.
 	Radio *radiohost.Figures `json:"radio"`
-	Usage map[string]Usage   `json:"usage"`
+	// Usage is by role. It and the rest are in cores over the measured time.
+	Usage          map[string]usage.Role `json:"usage"`
+	Machine        usage.Machine         `json:"machine"`
+	BusiestControl usage.Control         `json:"busiest_control"`
+	// Floor is of the control processes' health checks.
+	Floor *usage.Floor `json:"floor"`
 
 	// memory is for the Result's Story.
 	memory map[string][]float64
@@ -43,7 +48,7 @@ type Report struct {
 
 // String ends with a summary of under 2,000 characters, or with a story's timeline.
 func (r *Report) String() string {
-	text := r.Details() + fmt.Sprintf("%s, %d subregions, seed %d, %.6g queries/s for %.0f s, %d cores\n",
+	text := r.Details() + r.whereTheTimeGoes() + fmt.Sprintf("%s, %d subregions, seed %d, %.6g queries/s for %.0f s, %d cores\n",
 		r.Scenario, r.Subregions, r.Seed, r.Rate, r.Seconds, r.Cores) + r.Summary()
 	if radio := r.Radio; radio != nil {
 		verdict := "guard held"
@@ -54,8 +59,8 @@ func (r *Report) String() string {
 		text += check.Line("radio", "on %.2f%%, busiest %.2f%%, first battery %.0f days; busiest transmits %.3f%%; all sent %.1f MB in %.0f s",
 			100*radio.RadioOn.Mean, 100*radio.RadioOn.Busiest, radio.FirstDeathDays, 100*radio.Busiest.TransmitShare, float64(radio.SentBytes)/1e6, radio.Seconds)
 	}
-	text += r.usageLine("CPU cores", "%.2f", func(u Usage) float64 { return u.Cores })
-	text += r.busiestLine() + r.usageLine("memory MB", "%.0f", func(u Usage) float64 { return u.Megabytes })
+	text += r.usageLine("CPU cores", "%.2f", func(u usage.Role) float64 { return u.Cores })
+	text += r.busiestLine() + r.usageLine("memory MB", "%.0f", func(u usage.Role) float64 { return u.Megabytes })
 	text += check.Line("first complete", "%v after launch", r.UntilComplete)
 	if r.Void {
 		text += check.Line("VOID", "the simulator fell behind, so these figures do not count")
@@ -71,12 +76,23 @@ func (r *Report) MissedGuards() []string {
 	return r.Result.MissedGuards()
 }
 
-func (r *Report) busiestLine() string {
-	control, measured := r.Usage[string(message.Control)]
-	if !measured {
-		return ""
+// whereTheTimeGoes gives what the cores did, the floor of a request, and the tail.
+func (r *Report) whereTheTimeGoes() string {
+	text := usage.Rates{Machine: r.Machine, Roles: r.Usage}.String()
+	if r.Floor != nil {
+		text += check.Line("health checks", "%v", r.Floor)
 	}
-	return check.Line("busiest control", "%.2f cores", control.Busiest)
+	return text + r.Tail()
+}
+
+func (r *Report) busiestLine() string {
+	switch busiest := r.BusiestControl; {
+	case busiest.LockHeld != nil:
+		return check.Line("busiest control", "%.2f cores, lock held %.0f%%", busiest.Cores, 100**busiest.LockHeld)
+	case busiest.Cores > 0:
+		return check.Line("busiest control", "%.2f cores", busiest.Cores)
+	}
+	return ""
 }
 
 // describeSurge says in one line where the water is, and what fails when.
@@ -106,11 +122,11 @@ func describeSurge(sc *scenario.Scenario, plan *roster.Plan) string {
 	return text
 }
 
-func (r *Report) usageLine(name, format string, of func(Usage) float64) string {
+func (r *Report) usageLine(name, format string, of func(usage.Role) float64) string {
 	var total float64
 	var roles []string
 	for _, role := range slices.Sorted(maps.Keys(r.Usage)) {
-		if role != loadRole {
+		if role != usage.Load {
 			total += of(r.Usage[role])
 			roles = append(roles, role+" "+fmt.Sprintf(format, of(r.Usage[role])))
 		}
@@ -118,5 +134,5 @@ func (r *Report) usageLine(name, format string, of func(Usage) float64) string {
 	if len(roles) == 0 {
 		return check.Line(name, "not measured")
 	}
-	return check.Line(name, format+": %s; load apart "+format, total, strings.Join(roles, ", "), of(r.Usage[loadRole]))
+	return check.Line(name, format+": %s; load apart "+format, total, strings.Join(roles, ", "), of(r.Usage[usage.Load]))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/lab/usage"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/run/cluster"
@@ -25,7 +26,7 @@ func weigh(ctx context.Context, c *cluster.Cluster, dir string) map[string][]flo
 		}
 		largest := map[message.Role]float64{}
 		for _, p := range info.Processes {
-			largest[p.Role] = max(largest[p.Role], megabytesOf(p.PID))
+			largest[p.Role] = max(largest[p.Role], usage.MegabytesOf(p.PID))
 		}
 		for _, role := range []message.Role{message.Control, message.Storage} {
 			memory[string(role)] = append(memory[string(role)], largest[role])
