@@ -2,7 +2,6 @@ package check
 
 import (
 	"fmt"
-	"iter"
 	"math"
 	"net/http"
 	"slices"
@@ -57,39 +56,37 @@ func bounds(q *loadgen.Query) (least, most float64) {
 	return least, most
 }
 
-// parts checks an answer as a whole, and yields the parts that are this Checker's to check.
+// parts checks an answer as a whole, and returns the parts that are this Checker's to check.
 // The entries are those of the answer, or of the stream whose envelope it is.
-func (j *judge) parts(x *loadgen.Exchange, stream *streamSum) iter.Seq[*part] {
-	return func(yield func(*part) bool) {
-		a := j.open(x)
-		if a == nil {
-			return
-		}
-		left := api.Entries{Gaps: x.Answer.Gaps, Pending: x.Answer.Pending, Readings: x.Answer.Readings}
-		entriesOf := func(subregion int) api.Entries { return takeEntries(&left, subregion) }
-		if stream != nil {
-			left, entriesOf = stream.stray(), stream.of
-		}
-		for i := range x.Answer.Subregions {
-			p := part{asked: a, Part: &x.Answer.Subregions[i], index: i}
-			entries := entriesOf(p.Subregion)
-			p.rows, p.gaps, p.pending = entries.Readings, entries.Gaps, entries.Pending
-			p.own = j.history.scope.Contains(p.Subregion)
-			p.healthy = j.history.healthy(p.Subregion, interval{a.answer.From, a.answer.To}) && j.history.healthy(p.Subregion, a.flight)
-			p.healthy = p.healthy && p.Subregion < j.history.existing(min(a.answer.To, a.answer.Watermark)-j.history.period)
-			// A Checker that covers some sensors follows them out of its scope.
-			if (p.own || j.history.options.Covers != nil) && !yield(&p) {
-				return
-			}
-		}
-		rows, gaps, pending := left.Readings, left.Gaps, left.Pending
-		if len(rows) > 0 {
-			j.breach(rowsBelong, a.received, "row %+v is out of order or in no subregion of the %v", rows[0], a)
-		}
-		if len(gaps)+len(pending) > 0 {
-			j.breach(gapsBelong, a.received, "%d gaps and %d pending entries are out of order or in no subregion of the %v", len(gaps), len(pending), a)
+func (j *judge) parts(x *loadgen.Exchange, stream *streamSum) (parts []*part) {
+	a := j.open(x)
+	if a == nil {
+		return nil
+	}
+	left := api.Entries{Gaps: x.Answer.Gaps, Pending: x.Answer.Pending, Readings: x.Answer.Readings}
+	entriesOf := func(subregion int) api.Entries { return takeEntries(&left, subregion) }
+	if stream != nil {
+		left, entriesOf = stream.stray(), stream.of
+	}
+	for i := range x.Answer.Subregions {
+		p := &part{asked: a, Part: &x.Answer.Subregions[i], index: i}
+		entries := entriesOf(p.Subregion)
+		p.rows, p.gaps, p.pending = entries.Readings, entries.Gaps, entries.Pending
+		p.own = j.history.scope.Contains(p.Subregion)
+		p.healthy = j.history.healthy(p.Subregion, interval{a.answer.From, a.answer.To}) && j.history.healthy(p.Subregion, a.flight)
+		p.healthy = p.healthy && p.Subregion < j.history.existing(min(a.answer.To, a.answer.Watermark)-j.history.period)
+		// A Checker that covers some sensors follows them out of its scope.
+		if p.own || j.history.options.Covers != nil {
+			parts = append(parts, p)
 		}
 	}
+	if len(left.Readings) > 0 {
+		j.breach(rowsBelong, a.received, "row %+v is out of order or in no subregion of the %v", left.Readings[0], a)
+	}
+	if len(left.Gaps)+len(left.Pending) > 0 {
+		j.breach(gapsBelong, a.received, "%d gaps and %d pending entries are out of order or in no subregion of the %v", len(left.Gaps), len(left.Pending), a)
+	}
+	return parts
 }
 
 // open returns the exchange in the checker's terms, or nil if its parts cannot be checked.

@@ -28,6 +28,10 @@ type Options struct {
 	// simulator may differ.
 	Skew time.Duration
 
+	// AllCores shares the dearest work among the cores, and changes no result. Simulations leave it off,
+	// since they run side by side. Recorded turns it on. journal/checking-a-flood.md has its gain.
+	AllCores bool
+
 	// Scope, if set, limits the check to these subregions.
 	Scope *roster.Span
 	// OwnLoad says that no other scope is checked against the same queries.
@@ -79,7 +83,7 @@ func (c *Checker) Exchange(x *loadgen.Exchange) {
 	if x.Answer == nil {
 		return
 	}
-	for p := range c.judge.parts(x, nil) {
+	for _, p := range c.judge.matched(x, nil) {
 		c.judge.part(p)
 		c.figures.detection.part(p, c.judge.wanted)
 		c.figures.part(p, measured)
@@ -89,7 +93,7 @@ func (c *Checker) Exchange(x *loadgen.Exchange) {
 // Hasty checks an answer that its server has not sent, but asked for again, because a gap in it is not yet overdue.
 // Every other rule holds for it. No client has it, so it is in no figure.
 func (c *Checker) Hasty(x *loadgen.Exchange) {
-	for p := range c.judge.parts(x, nil) {
+	for _, p := range c.judge.matched(x, nil) {
 		p.unsent = true
 		c.judge.part(p)
 	}

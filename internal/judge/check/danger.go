@@ -20,6 +20,8 @@ const dangerGrace = 5 * second
 // dangers is what the judge remembers of danger alarms.
 type dangers struct {
 	rules []api.Rule
+	// placed has the rules of each subregion that has been asked about.
+	placed map[int][]*api.Rule
 	// began is when the rules were first seen, and changed when they were last seen to change, or zero.
 	began, changed api.Time
 	// judged has the alarms' subregions and peaks that have been held against the truth.
@@ -38,7 +40,11 @@ type dangerDue struct {
 }
 
 // rulesIn returns a subregion's rules: of each name, the last that covers it.
-func (d *dangers) rulesIn(s int) (rules []*api.Rule) {
+func (d *dangers) rulesIn(s int) []*api.Rule {
+	rules, known := d.placed[s]
+	if known {
+		return rules
+	}
 	for i := range d.rules {
 		r := &d.rules[i]
 		where, _ := api.ParseSubregions(r.Subregions)
@@ -49,17 +55,21 @@ func (d *dangers) rulesIn(s int) (rules []*api.Rule) {
 			rules = append(slices.DeleteFunc(rules, func(o *api.Rule) bool { return o.Name == r.Name }), r)
 		}
 	}
-	return rules
+	d.placed[s] = slices.Clip(rules)
+	return d.placed[s]
 }
 
 func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 	d, h, at := &j.dangers, j.history, o.At.Stamp()
-	if d.rules != nil && !reflect.DeepEqual(d.rules, o.Rules) {
-		d.changed = at
+	if !reflect.DeepEqual(d.rules, o.Rules) {
+		if d.rules != nil {
+			d.changed = at
+		}
+		d.rules = o.Rules
+		clear(d.placed)
 		clear(d.owed)
 		clear(d.calm)
 	}
-	d.rules = o.Rules
 	earliest(&d.began, at)
 	if len(d.rules) == 0 || h.options.Covers != nil {
 		return
@@ -83,11 +93,12 @@ func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 			acted = max(acted, a.At)
 		}
 	}
+	lasting := j.stillMet(o)
 	for _, node := range o.Nodes {
 		if s := node.Subregion; scope.Contains(s) && h.scope.Contains(s) {
 			for _, r := range d.rulesIn(s) {
 				due := dangerDue{o.Control, s, r.Name}
-				j.dueDanger(due, r, at, max(acted, d.changed), node.State == api.StateUp, levels[s])
+				j.dueDanger(due, r, at, max(acted, d.changed), node.State == api.StateUp, lasting[due], levels[s])
 				if _, owed := d.owed[due]; owed {
 					j.dueAsk(due, o)
 				} else if levels[s] != "" && node.State == api.StateUp {
@@ -97,6 +108,38 @@ func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 			j.pastDanger(o, node)
 		}
 	}
+}
+
+// stillMet returns those of an observation's owed alarms whose rule the truth still meets.
+func (j *judge) stillMet(o *loadgen.Observation) map[dangerDue]bool {
+	h, at := j.history, o.At.Stamp()
+	var owed []dangerDue
+	var rules []*api.Rule
+	readings := 0
+	for _, node := range o.Nodes {
+		for _, r := range j.dangers.rulesIn(node.Subregion) {
+			if due := (dangerDue{o.Control, node.Subregion, r.Name}); j.dangers.owed[due] != 0 {
+				owed, rules, readings = append(owed, due), append(rules, r), readings+len(h.takenLately(due.subregion, r, at))
+			}
+		}
+	}
+	met := make([]bool, len(owed))
+	j.each(len(owed), readings, func(i int) {
+		s, r := owed[i].subregion, rules[i]
+		met[i] = h.mustMeet(s, r, h.taken(s, r, interval{at - millis(time.Duration(r.Over)), at}), h.takenLately(s, r, at), (*reading).honest)
+	})
+	still := make(map[dangerDue]bool, len(owed))
+	for i, due := range owed {
+		still[due] = met[i]
+	}
+	return still
+}
+
+func (h *history) dangerGrace() api.Time { return dangerGrace + 4*millis(h.options.RoundTrip) + h.skew }
+
+// takenLately returns every reading that a control process may have in a rule's window at some time.
+func (h *history) takenLately(s int, r *api.Rule, at api.Time) []*reading {
+	return h.taken(s, r, interval{at - millis(time.Duration(r.Over)) - h.dangerGrace(), at})
 }
 
 // standing returns where an alarm says that there is danger now. A late one stays open after its danger.
@@ -114,18 +157,18 @@ func standing(a *api.Alarm) ([]int, api.Level) {
 
 // dueDanger demands an alarm once readings with receipts meet a rule, and from
 // then on for as long as the truth does, whatever goes missing.
-func (j *judge) dueDanger(due dangerDue, r *api.Rule, at, acted api.Time, up bool, shown api.Level) {
+func (j *judge) dueDanger(due dangerDue, r *api.Rule, at, acted api.Time, up, stillMet bool, shown api.Level) {
 	h, s := j.history, due.subregion
 	if r.Rise != nil {
 		return
 	}
-	grace, over := dangerGrace+4*millis(h.options.RoundTrip)+h.skew, millis(time.Duration(r.Over))
+	grace, over := h.dangerGrace(), millis(time.Duration(r.Over))
 	// These readings are in the window throughout the grace, and no more than all are.
-	lasting, all := interval{at - over + h.skew, at - grace}, h.taken(s, r, interval{at - over - grace, at})
+	lasting, all := interval{at - over + h.skew, at - grace}, h.takenLately(s, r, at)
 	since, owed := j.dangers.owed[due]
 	if owed {
 		during := interval{since - spreadTime, at}
-		owed = acted < since-spreadTime && h.mustMeet(s, r, h.taken(s, r, interval{at - over, at}), all, (*reading).honest) &&
+		owed = acted < since-spreadTime && stillMet &&
 			!h.restarted(due.control, during) &&
 			!(h.options.Sharded && slices.ContainsFunc(h.controls, func(f *fault) bool { return f.overlaps(during) }))
 	}

@@ -12,11 +12,9 @@ type judge struct {
 	history *history
 	verdict Verdict
 
-	// stamp numbers the part being checked; see reading.
-	stamp uint64
-	// absent is scratch space for that part.
-	absent []*reading
-	// So is warmed. warmth only keeps the compiler from dropping the reads of warm.
+	// stamps counts the parts, and stamp is that of the one being checked; see reading.
+	stamps, stamp uint64
+	// warmed is scratch space for that part. warmth only keeps the compiler from dropping the reads of warm.
 	warmed []*sensor
 	warmth uint64
 
@@ -41,7 +39,7 @@ func newJudge(h *history) *judge {
 	return &judge{
 		history: h, verdict: newVerdict(), sums: map[string]*streamSum{}, views: map[roster.Span]*view{}, poorSpells: map[*fault]siteTally{},
 		aboutProcess: map[string]api.AlarmKind{}, alarmed: map[int]interval{}, framed: map[string]bool{}, accused: map[string]bool{},
-		dangers:  dangers{judged: map[any]bool{}, owed: map[dangerDue]api.Time{}, calm: map[dangerDue]api.Time{}, past: map[dangerDue]*hindsight{}},
+		dangers:  dangers{placed: map[int][]*api.Rule{}, judged: map[any]bool{}, owed: map[dangerDue]api.Time{}, calm: map[dangerDue]api.Time{}, past: map[dangerDue]*hindsight{}},
 		silences: silences{judged: map[alarmPlace]bool{}, inSight: map[nodeView]api.Time{}},
 	}
 }

@@ -20,6 +20,8 @@ import (
 const (
 	eventsAhead  = 2048
 	entriesAhead = 32
+	// So many batches may wait, so that decoding and judging seldom wait for each other.
+	batchesAhead = 4
 )
 
 // source decodes one file on a goroutine of its own.
@@ -30,7 +32,7 @@ type source struct {
 
 // openSource reads what the file holds at the time of the call.
 func openSource(ctx context.Context, group *errgroup.Group, path string, read reader) *source {
-	s := &source{batches: make(chan []item, 1)}
+	s := &source{batches: make(chan []item, batchesAhead)}
 	info, err := os.Stat(path)
 	group.Go(func() error {
 		defer close(s.batches)

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/judge/loadgen"
 )
 
 // part is one subregion's section of an answer.
@@ -11,12 +12,16 @@ type part struct {
 	*asked
 	*api.Part
 	// index is its place among the answer's.
-	index   int
-	rows    []api.Reading
-	gaps    []api.Gap
-	pending []api.Pending
-	// absent is the readings that belong in it and are not among its rows, in order of time, once the judge has found them.
+	index int
+	stamp uint64
+	// pastRows are the first, of the past that the network was started with. The rest are in rows.
+	pastRows []api.Reading
+	rows     []api.Reading
+	gaps     []api.Gap
+	pending  []api.Pending
+	// absent is the readings that belong in it and are not among its rows, in order of time. It and odd are set by match.
 	absent []*reading
+	odd    []oddRow
 	// bygone counts its slots in the past that the network was started with.
 	bygone int
 	// own says that it is in the Checker's scope, and healthy that no fault or attacker was near.
@@ -25,13 +30,27 @@ type part struct {
 	unsent bool
 }
 
-func (j *judge) part(p *part) {
-	if j.stamp++; uint32(j.stamp) == 0 { // which is a new mark's
-		j.stamp++
+// matched returns the parts of an answer that are this Checker's to check, ready for part.
+func (j *judge) matched(x *loadgen.Exchange, stream *streamSum) []*part {
+	parts, rows := j.parts(x, stream), 0
+	for _, p := range parts {
+		if j.stamps++; uint32(j.stamps) == 0 { // which is a new mark's
+			j.stamps++
+		}
+		if b := &j.history.bygone; b.reaches(p) {
+			p.pastRows = take(&p.rows, func(r *api.Reading) bool { return r.Time <= b.end })
+		}
+		p.stamp, rows = j.stamps, rows+len(p.rows)
 	}
+	j.each(len(parts), rows, func(i int) { j.match(parts[i]) })
+	return parts
+}
+
+func (j *judge) part(p *part) {
+	j.stamp = p.stamp
 	j.past(p)
 	j.warm(p)
-	j.rows(p)
+	j.oddRows(p)
 	for i := range p.gaps {
 		j.gap(p, &p.gaps[i])
 		j.entryKM(p, p.gaps[i].Sensor, p.gaps[i].From, p.gaps[i].KM)

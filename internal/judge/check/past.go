@@ -93,15 +93,15 @@ func (b *bygone) block(id blockID) []pastSlot {
 	return slots
 }
 
-// past judges a part's rows and gaps of that time, and takes those rows out of it. Nothing
+func (b *bygone) reaches(p *part) bool {
+	return p.answer.From < b.end && p.Subregion < b.plan.Subregions()
+}
+
+// past judges a part's rows and gaps of that time. Nothing
 // there can be on its way, so unless the part is unavailable they must be exactly the true ones.
 func (j *judge) past(p *part) {
-	b := &j.history.bygone
-	if p.answer.From >= b.end || p.Subregion >= b.plan.Subregions() {
-		return
-	}
-	rows := take(&p.rows, func(r *api.Reading) bool { return r.Time <= b.end })
-	if !p.own {
+	b, rows := &j.history.bygone, p.pastRows
+	if !b.reaches(p) || !p.own {
 		return
 	}
 	j.verdict.Rows += len(rows)

@@ -25,12 +25,6 @@ func (a *asked) wantsSensor(id int) bool {
 	return len(a.query.Sensors) == 0 || a.query.Sensors.Contains(id)
 }
 
-// passes reports whether a reading surely passes the query's filters. One at the edge of a km range may or may not.
-func (j *judge) passes(a *asked, r *reading) bool {
-	km, slack := a.query.KM, j.history.kmError()
-	return a.wantsSensor(r.sensor.id) && (km == nil || r.placed() && km.From+slack <= r.km && r.km <= km.To-slack)
-}
-
 // rowKM checks a row's km against the filter, and against the reading that it shows.
 func (j *judge) rowKM(p *part, row *api.Reading, r *reading) {
 	if km := p.query.KM; km != nil && !km.Contains(row.KM) {

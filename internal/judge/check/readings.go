@@ -174,7 +174,7 @@ func (h *history) produced(e *truth.Event) error {
 	for i > 0 && s.times[i-1] > e.Time {
 		i--
 	}
-	s.times, s.marks = slices.Insert(s.times, i, e.Time), slices.Insert(s.marks, i, mark{value: e.Value, sensor: int32(e.Sensor)})
+	s.times, s.marks = slices.Insert(s.times, i, e.Time), slices.Insert(s.marks, i, r.mark())
 	s.readings = slices.Insert(s.readings, i, r)
 
 	// A captured sensor may date a reading as it likes, so it moves no clock.

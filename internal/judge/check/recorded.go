@@ -61,7 +61,7 @@ func Recorded(ctx context.Context, files Files, o Options) (*Result, error) {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	var sources []*source
-	o.OwnLoad = true
+	o.OwnLoad, o.AllCores = true, true
 	for _, path := range slices.Concat(files.Exchanges, files.Observations) {
 		h, err := readHeader(path)
 		if err != nil {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 
 	"example.com/levee/api"
@@ -9,14 +10,22 @@ import (
 // mark is what it takes to match a reading with a row, without a visit to the reading itself.
 // A flood's answers repeat each row thousands of times, and those visits were most of their check.
 type mark struct {
-	value float64
-	// km is that of the last row which passed every rule for the reading, and proven when the first such was received.
-	km     float64
-	proven api.Time
-	sensor int32
-	// stamp holds the low bits of the judge's if the part being checked has the reading as a row.
+	value, km float64
+	// returned is no earlier than the reading's, or 0.
+	returned api.Time
+	sensor   int32
+	// stamp holds the low bits of the stamp of the last part that had the reading as a row.
 	// A mark is forgotten long before they come round again.
 	stamp uint32
+}
+
+func (r *reading) mark() mark { return mark{value: r.value, km: r.km, sensor: int32(r.sensor.id)} }
+
+// oddRow is a row that the judge must look at. Its mark is nil if no reading that belongs in the part fits it there.
+type oddRow struct {
+	row     *api.Reading
+	mark    *mark
+	reading *reading
 }
 
 // window returns the series of the part's subregion and kind, and the indices of the readings in its window.
@@ -26,64 +35,76 @@ func (j *judge) window(p *part) (s *series, first, end int) {
 	return s, first, max(first, s.after(p.answer.To))
 }
 
+// belongs reports whether a reading of the part's window must be in it. One at the edge of a km range may or may not.
+func (j *judge) belongs(p *part, m *mark, r *reading) bool {
+	if !p.wants(m.value) || !p.wantsSensor(int(m.sensor)) {
+		return false
+	}
+	km, slack := p.query.KM, j.history.kmError()
+	return km == nil || km.From+slack <= m.km && m.km <= km.To-slack && r.placed()
+}
+
 // wanted returns the readings that belong in the part, in order of time.
 func (j *judge) wanted(p *part) (wanted []*reading) {
 	s, first, end := j.window(p)
 	for i := first; i < end; i++ {
-		if p.wants(s.marks[i].value) && (!p.filtered() || j.passes(p.asked, s.readings[i])) {
+		if j.belongs(p, &s.marks[i], s.readings[i]) {
 			wanted = append(wanted, s.readings[i])
 		}
 	}
 	return wanted
 }
 
-// rows matches the part's rows with the readings that belong in it, and notes those that are absent. Both are in order of time.
-func (j *judge) rows(p *part) {
+// match pairs the part's rows with the readings that belong in it, both in order of time, and sets its odd and absent.
+// It changes only the part and the marks of its subregion, so the parts of an answer can be matched side by side.
+func (j *judge) match(p *part) {
 	s, first, end := j.window(p)
 	times, marks, readings := s.times[first:end], s.marks[first:end], s.readings[first:end]
-	least, most, filtered, stamp, received := p.least, p.most, p.filtered(), uint32(j.stamp), p.received
-	unmatched := func(i int) bool {
-		m := &marks[i]
-		return m.stamp != stamp && m.value >= least && m.value <= most && (!filtered || j.passes(p.asked, readings[i]))
+	least, most, filtered, stamp, received, slack := p.least, p.most, p.filtered(), uint32(p.stamp), p.received, j.history.kmError()
+	next := 0
+	passUpTo := func(t api.Time) {
+		for ; next < len(times) && times[next] < t; next++ {
+			if m := &marks[next]; m.stamp != stamp && m.value >= least && m.value <= most && j.belongs(p, m, readings[next]) {
+				p.absent = append(p.absent, readings[next])
+			}
+		}
 	}
-	absent, next := j.absent[:0], 0
 rows:
 	for k := range p.rows {
 		row := &p.rows[k]
-		for ; next < len(times) && times[next] < row.Time; next++ {
-			if unmatched(next) {
-				absent = append(absent, readings[next])
-			}
+		if next < len(times) && times[next] < row.Time {
+			passUpTo(row.Time)
 		}
 		for i := next; i < len(times) && times[i] == row.Time; i++ {
 			m := &marks[i]
-			if int(m.sensor) != row.Sensor || m.value != row.Value || !unmatched(i) {
+			if int(m.sensor) != row.Sensor || m.value != row.Value || m.stamp == stamp || m.value < least || m.value > most || filtered && !j.belongs(p, m, readings[i]) {
 				continue
 			}
-			m.stamp = stamp
-			if filtered || m.km != row.KM || m.proven == 0 || m.proven > received {
-				j.prove(p, row, readings[i], m)
+			if m.stamp = stamp; i == next {
+				next++
+			}
+			if filtered || !(math.Abs(row.KM-m.km) <= slack) || m.returned == 0 || m.returned > received {
+				p.odd = append(p.odd, oddRow{row, m, readings[i]})
 			}
 			continue rows
 		}
-		j.misplacedRow(p, row)
+		p.odd = append(p.odd, oddRow{row: row})
 	}
-	for ; next < len(times); next++ {
-		if unmatched(next) {
-			absent = append(absent, readings[next])
-		}
-	}
-	// A misplaced row has broken a rule already, and its reading is not called missing as well.
-	j.absent = slices.DeleteFunc(absent, func(r *reading) bool { return r.row == j.stamp })
-	p.absent = j.absent
+	passUpTo(math.MaxInt64)
 }
 
-// prove is isRow, and spares later rows that if this one breaks no rule.
-func (j *judge) prove(p *part, row *api.Reading, r *reading, m *mark) {
-	broken := j.verdict.BrokenPromises
-	if j.isRow(p, row, r); j.verdict.BrokenPromises == broken {
-		m.km, m.proven = row.KM, r.returned
+// oddRows judges the rows that match could not pass by itself.
+func (j *judge) oddRows(p *part) {
+	for _, o := range p.odd {
+		if o.mark == nil {
+			j.misplacedRow(p, o.row)
+			continue
+		}
+		j.isRow(p, o.row, o.reading)
+		o.mark.returned = o.reading.returned
 	}
+	// A misplaced row has broken a rule already, and its reading is not called missing as well.
+	p.absent = slices.DeleteFunc(p.absent, func(r *reading) bool { return r.row == j.stamp })
 }
 
 // isRow notes that a row shows a reading.
@@ -118,7 +139,7 @@ func (j *judge) misplacedRow(p *part, row *api.Reading) {
 	}
 	for r := j.history.sensor(row.Sensor).at(row.Time); r != nil; r = r.other {
 		if r.value == row.Value && int(r.subregion) == row.Subregion {
-			if p.query.KM != nil && !j.hasRow(r) && r.sensor.kind == p.kind && !j.passes(p.asked, r) {
+			if p.query.KM != nil && !j.hasRow(r) && r.sensor.kind == p.kind && !j.belongs(p, new(r.mark()), r) {
 				j.isRow(p, row, r) // it may lie at the edge of the range
 				return
 			}

@@ -41,7 +41,7 @@ func (c *Checker) Streamed(e *loadgen.Streamed) {
 		}
 	default:
 		x := &loadgen.Exchange{Query: e.Query, Sent: j.asked(e), Received: e.Received, Answer: &sum.envelope, Label: event.Label, Server: e.Server}
-		for p := range j.parts(x, sum) {
+		for _, p := range j.matched(x, sum) {
 			j.part(p)
 		}
 	}

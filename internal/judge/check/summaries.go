@@ -1,9 +1,9 @@
 package check
 
 import (
-	"iter"
 	"math"
 	"net/url"
+	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
@@ -13,46 +13,39 @@ import (
 // for an answer's envelope and labels, and what they say of the readings is held against the truth.
 func (c *Checker) Call(call *loadgen.Call) {
 	var unavailable Ratio
-	for p := range c.judge.summarised(call) {
-		if p.healthy && !c.history.options.Flooding.excuses(p.Subregion, p.flight) {
+	for _, p := range c.judge.summarised(call) {
+		if p.own && p.healthy && !c.history.options.Flooding.excuses(p.Subregion, p.flight) {
 			unavailable.add(p.Label == api.Unavailable)
 		}
 	}
 	c.figures.call(call, unavailable)
 }
 
-// summarised checks a call's reply, and yields its parts in the Checker's scope.
-func (j *judge) summarised(call *loadgen.Call) iter.Seq[*part] {
-	return func(yield func(*part) bool) {
-		x := j.asAnswer(call)
-		if x == nil {
-			return
+// summarised checks a call's reply, and returns its parts.
+func (j *judge) summarised(call *loadgen.Call) []*part {
+	x := j.asAnswer(call)
+	if x == nil {
+		return nil
+	}
+	parts := j.parts(x, nil)
+	for _, p := range parts {
+		if call.Overview != nil {
+			j.summary(p, &call.Overview.Subregions[p.index])
 		}
-		var last *asked
-		for p := range j.parts(x, nil) {
-			if last = p.asked; call.Overview != nil {
-				j.summary(p, &call.Overview.Subregions[p.index])
-			}
-			if !p.own {
-				continue
-			}
+		if p.own {
 			j.availability(p)
 			j.suspicion(p)
-			if p.answer.From >= j.history.bygone.end { // the slots of a past are counted only along with rows
-				j.counted(p)
-			}
-			if !yield(p) {
-				return
-			}
 		}
-		if call.Latest != nil && last != nil {
-			for _, list := range [][]api.LastReading{call.Latest.Sensors, call.Latest.Silent} {
-				for i := range list {
-					j.lastReading(last, &list[i])
-				}
-			}
+		if p.own && !j.history.bygone.reaches(p) { // the slots of a past are counted only along with rows
+			j.counted(p)
 		}
 	}
+	if call.Latest != nil && len(parts) > 0 {
+		for _, last := range slices.Concat(call.Latest.Sensors, call.Latest.Silent) {
+			j.lastReading(parts[0].asked, &last)
+		}
+	}
+	return parts
 }
 
 // asAnswer returns a call as a query whose answer lists no entry, or nil if it has no such reply.
