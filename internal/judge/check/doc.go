@@ -33,6 +33,10 @@
 //   - Records are kept. No control process forgets an alarm or an operator's action, even after a crash or with an
 //     empty disk.
 //
+// An overview or a reply of /v1/latest is held to the rules for an answer's window and labels. An overview's part may count
+// only readings that were taken, and if it is complete, must count all that are stored. A latest value must have been read,
+// and no complete part may hold a newer one.
+//
 // The checker excuses a stored reading only if its primary and a backup failed together and every disk known to have
 // had it is gone or out of reach. Even then the reading may not be missing from a complete answer. It does not check
 // the wording of reasons, the number of witnesses in a gap, or the challenges behind lost-in-transit.
