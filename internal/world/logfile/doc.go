@@ -2,6 +2,8 @@
 // CSV or TSV, Campbell TOA5, or USGS RDB. It takes files as people save them,
 // and where one could mean two things it stops and names the setting that decides.
 //
+// Text is UTF-8, or has a byte order mark. A refusal that comes of another encoding says so.
+//
 // # What is a gap, and what is refused
 //
 // These cells become gaps, never zeros:

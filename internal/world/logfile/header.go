@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // headerLines is how far into a file its header may be.
@@ -86,20 +88,30 @@ func findForm(text string, spec *Spec) (form, error) {
 		// An empty cell would move the ones after it into other columns.
 		return form{}, errors.New("spaces do not separate columns: save the file with commas, semicolons or tabs between them")
 	}
-	return form{}, cmp.Or(tooLong, lacking(likeliest, spec))
+	return form{}, cmp.Or(tooLong, lacking(text, likeliest, spec))
 }
 
 // lacking says why a file has no table. likeliest is the row that is most like a header, if any.
-func lacking(likeliest []string, spec *Spec) error {
+func lacking(text string, likeliest []string, spec *Spec) error {
+	_, notNumber := strconv.Atoi(spec.Column)
+	columns := fmt.Sprintf("%.60q", likeliest[:min(len(likeliest), 100)])
 	switch {
+	case strings.TrimSpace(text) == "":
+		return errors.New("the file is empty")
 	case numberedHeader(spec) != nil:
 		return fmt.Errorf("no row has a time in the column given for it, and a number in column %s: columns count from 1", spec.Column)
+	case notNumber == nil && column(likeliest, spec.Column) < 0:
+		return fmt.Errorf("column %s is a number, so give time_column as one too, or give both by name", spec.Column)
 	case likeliest == nil:
-		return errors.New("no row of column names: save the file as CSV, TSV, TOA5 or RDB text, or give column and time_column as numbers from 1")
-	case index(likeliest, spec.Column) < 0:
-		return fmt.Errorf("no column %q: the columns are %.60q", spec.Column, likeliest[:min(len(likeliest), 100)])
+		return fmt.Errorf("no row of column names in the first %d lines, with a cell for the time and another for the value: "+
+			"save the file as CSV, TSV, TOA5 or RDB text, or give column and time_column as numbers from 1", headerLines)
 	}
-	return fmt.Errorf("no column of times: set time_column (and date_column, if the date is apart) to one of %.60q", likeliest[:min(len(likeliest), 100)])
+	for _, name := range []string{spec.Column, spec.TimeColumn, spec.DateColumn} {
+		if name != "" && column(likeliest, name) < 0 {
+			return fmt.Errorf("no column %q: the columns are %s", name, columns)
+		}
+	}
+	return fmt.Errorf("no column of times: set time_column (and date_column, if the date is apart) to one of %s", columns)
 }
 
 func beginsTable(r *record, spec *Spec) bool {
@@ -120,7 +132,7 @@ func likeness(cells []string, spec *Spec) (score int) {
 			score++
 		}
 	}
-	if score > 1 && index(cells, spec.Column) >= 0 {
+	if score > 1 && column(cells, spec.Column) >= 0 {
 		score += maxRecord
 	}
 	return score
@@ -140,6 +152,16 @@ func index(cells []string, names ...string) int {
 		}
 	}
 	return -1
+}
+
+// column is index for a name that a person has copied from the file. It also finds one that only looks the same.
+func column(cells []string, name string) int {
+	if i := index(cells, name); i >= 0 || name == "" {
+		return i
+	}
+	looks := func(text string) string { return strings.Join(strings.Fields(norm.NFKC.String(text)), " ") }
+	wanted := looks(name)
+	return slices.IndexFunc(cells, func(cell string) bool { return strings.EqualFold(looks(cell), wanted) })
 }
 
 // numberedHeader returns the header of a Spec that gives its columns by number, or nil.
@@ -165,7 +187,7 @@ func headerOf(r *record, spec *Spec) *header {
 		return nil
 	}
 	h := &header{named: len(r.cells), width: r.width}
-	h.at[dateCell], h.at[timeCell] = index(r.cells, spec.DateColumn), index(r.cells, spec.TimeColumn)
+	h.at[dateCell], h.at[timeCell] = column(r.cells, spec.DateColumn), column(r.cells, spec.TimeColumn)
 	if spec.DateColumn != "" && h.at[dateCell] < 0 || spec.TimeColumn != "" && h.at[timeCell] < 0 {
 		return nil
 	}
@@ -175,7 +197,7 @@ func headerOf(r *record, spec *Spec) *header {
 	if h.at[dateCell] < 0 && h.at[timeCell] < 0 {
 		return nil
 	}
-	h.at[valueCell], h.at[zoneCell] = index(r.cells, spec.Column), index(r.cells, "tz_cd", "timezone", "time zone", "time_zone")
+	h.at[valueCell], h.at[zoneCell] = column(r.cells, spec.Column), index(r.cells, "tz_cd", "timezone", "time zone", "time_zone")
 	h.unitsAt = h.unitColumns(r.cells)
 	return h
 }
@@ -228,11 +250,16 @@ func (h *header) checkNames(r *record) error {
 
 // learn takes the unit and the zone that a row of names or of units gives.
 func (h *header) learn(r *record, spec *Spec) error {
-	h.zone = cmp.Or(zoneIn(r.cell(h.at[dateCell])+" "+r.cell(h.at[timeCell])), h.zone)
-	heading := r.cell(h.at[valueCell])
-	found := unitIn(heading, spec)
-	h.hasUnit = h.hasUnit || found.written != ""
-	h.unknownUnit = cmp.Or(h.unknownUnit, unknownUnitIn(heading, h.names == nil || slices.Equal(r.cells, h.names)))
+	timeHeading, heading := r.cell(h.at[dateCell])+" "+r.cell(h.at[timeCell]), r.cell(h.at[valueCell])
+	h.zone = cmp.Or(zoneIn(timeHeading), h.zone)
+	found, unknown := unitIn(heading, spec), unknownUnitIn(heading, h.names == nil || slices.Equal(r.cells, h.names))
+	h.hasUnit, h.unknownUnit = h.hasUnit || found.written != "", cmp.Or(h.unknownUnit, unknown)
+	if !spec.oldSpellings {
+		h.zone = cmp.Or(h.zone, zoneJoinedIn(timeHeading))
+		if found.written == "" && unknown == "" {
+			found = unitJoinedIn(heading, spec.Kind())
+		}
+	}
 	return found.check(heading, spec)
 }
 

@@ -162,7 +162,7 @@ func readColumn(path string, spec *Spec) ([]Sample, error) {
 		samples, err = parse(string(text), &old)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, blameEncoding(string(text), err))
 	}
 	return samples, nil
 }
@@ -174,6 +174,9 @@ func parse(text string, spec *Spec) ([]Sample, error) {
 	t, err := readTable(text, spec)
 	if err != nil {
 		return nil, err
+	}
+	if len(t.rows) == 0 {
+		return nil, errors.New("no row of data follows the column names")
 	}
 	times, err := readTimes(t.rows, spec)
 	if err != nil {

@@ -101,11 +101,11 @@ func TestTheHourThatComesTwice(t *testing.T) {
 
 func TestRefusalsNameTheCause(t *testing.T) {
 	for text, want := range map[string]string{
-		"":                                              "no row of column names",
+		"":                                              "the file is empty",
 		"time;head\n2024-01-01;1":                       `no column "p": the columns are ["time" "head"]`,
 		"when,p\n2024-01-01,1":                          "set time_column",
 		"time,p,p\n2024-01-01,1,2":                      `line 1: two columns are named "p"`,
-		"time,p\n":                                      "holds no measurement",
+		"time,p\n":                                      "no row of data",
 		"time,p\nTS,PSI\n2024-01-01,1":                  `line 2: the file gives "p" in PSI, but the scenario says kPa`,
 		"time,p\n2024-01-01,1,5":                        "line 2: 3 cells under 2 column names",
 		"time;p\n2024-01-01;1.234":                      `line 2: "1.234" could be 1.234 or 1234: set decimal`,

@@ -75,8 +75,12 @@ func readNumbers(t *table, times []time.Time, spec *Spec) ([]float64, error) {
 		// RDB files give a reason, such as "Ice" or "Eqp", in place of the value.
 		case ok, index(missingWords, text) >= 0, text == "", index(spec.Missing, text) >= 0, t.rdb && !strings.ContainsAny(text, digits):
 			values[i] = math.NaN()
-		default:
+		case strings.Trim(text, digits+".,+- ") == "":
 			return nil, fmt.Errorf("line %d: %.40q is not a number with a decimal %s: correct it, or list it under missing", r.line, text, mark)
+		case startsNumber(text):
+			return nil, fmt.Errorf("line %d: %.40q is not a number alone: leave only that in the cell, or check that column %q is the measurement's", r.line, text, spec.Column)
+		default:
+			return nil, fmt.Errorf("line %d: %.40q is not a number: correct it, or list it under missing", r.line, text)
 		}
 	}
 	inTimeOrder(values, times, dropCodes)

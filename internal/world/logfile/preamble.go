@@ -55,6 +55,9 @@ func (p preamble) inform(h *header, spec *Spec) error {
 	var refusal error
 	for _, r := range p.about(h, spec) {
 		found := unitIn(r.text, spec)
+		if found.written == "" && lostPower().MatchString(r.text) && spec.Scale == 0 && !spec.oldSpellings {
+			refusal = cmp.Or(refusal, fmt.Errorf("line %d gives a unit in %.60q", r.line, r.text))
+		}
 		if found.written == "" || found.kind != spec.Kind() {
 			continue
 		}

@@ -162,14 +162,23 @@ func unitIn(heading string, spec *Spec) mention {
 	}
 	for i, word := range slices.Backward(all) {
 		u, known := spec.fileUnit(word)
-		if !known || u.kind != kind || word == "in" || i == 0 && word == "bar" || i > 0 && startsNumber(all[i-1]) && !setOff(heading, word) {
+		if !known || u.kind != kind || word == "in" || i > 0 && startsNumber(all[i-1]) && !setOff(heading, word) {
 			continue
 		}
-		if slices.Contains(u.names, word) || len(word) > 2 && (word != "Bar" || i == len(all)-1) {
+		if readsAsUnit(all, i, u) {
 			return mention{word, u}
 		}
 	}
 	return mention{}
+}
+
+// readsAsUnit reports whether the i-th word of a heading, which spells a unit, is written and placed as one.
+func readsAsUnit(all []string, i int, u unit) bool {
+	word := all[i]
+	if i == 0 && word == "bar" {
+		return false
+	}
+	return slices.Contains(u.names, word) || len(word) > 2 && (word != "Bar" || i == len(all)-1)
 }
 
 // setOff reports whether a word begins a phrase, so that no number before it is its amount: "well 3 (m above datum)".
