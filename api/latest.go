@@ -124,15 +124,18 @@ type Census struct {
 	Silent  int `json:"silent"`
 	Retired int `json:"retired"`
 	Revoked int `json:"revoked"`
+	// Unlocated is set only in a Place, where it is apart from Reporting. Those sensors were last located there and still
+	// report, but their newest reading is a band, which may have been measured elsewhere or got out only by being alarming.
+	Unlocated int `json:"unlocated,omitempty"`
 }
 
 // Add counts some more.
 func (c *Census) Add(o Census) {
-	*c = Census{c.Reporting + o.Reporting, c.Over + o.Over, c.Silent + o.Silent, c.Retired + o.Retired, c.Revoked + o.Revoked}
+	*c = Census{c.Reporting + o.Reporting, c.Over + o.Over, c.Silent + o.Silent, c.Retired + o.Retired, c.Revoked + o.Revoked, c.Unlocated + o.Unlocated}
 }
 
-// Blind reports whether no sensor reports, or most are silent.
-func (c Census) Blind() bool { return c.Reporting == 0 || c.Silent > c.Reporting }
+// Blind reports whether no sensor reports, or most are silent or unlocated.
+func (c Census) Blind() bool { return c.Reporting == 0 || c.Silent+c.Unlocated > c.Reporting }
 
 // LatestPart is one subregion's share of a Latest.
 type LatestPart struct {
@@ -157,19 +160,20 @@ type LastReading struct {
 	// Value is nil if the reading has expired, or was only witnessed. That one has a Band.
 	Value *float64 `json:"value"`
 	Band  *Band    `json:"band,omitempty"`
-	// KM is where the sensor was last known to be, if anywhere.
+	// KM is where it was taken, if that is known. A band has no position, so it has a KM only if its sensor cannot have moved.
 	KM *float64 `json:"km,omitempty"`
 	// Delivered goes with a Band. It is the last reading that did arrive, unless that was long before.
 	Delivered *Sample `json:"delivered,omitempty"`
 }
 
-// Sample is a value, and when it was taken.
+// Sample is a value, and when and where it was taken.
 type Sample struct {
 	Time  Time    `json:"time"`
 	Value float64 `json:"value"`
+	KM    float64 `json:"km"`
 }
 
-// Place is a subregion, or a length of one whose readings differ markedly from the rest.
+// Place is a subregion, or a length of one whose readings differ markedly from the rest. But see PlaceUnknown.
 type Place struct {
 	KM        KMRange  `json:"km"`
 	Subregion int      `json:"subregion"`
@@ -177,15 +181,19 @@ type Place struct {
 	// Label is its subregion's.
 	Label  Label  `json:"label"`
 	Census Census `json:"census"`
-	// Mean and Highest are of the reporting sensors' newest readings, and SilentMean of the silent
-	// ones'. A band counts as its middle. Each is nil if there are none. If most are silent, readings
-	// that got out only because they are alarming, as in an outage, count in SilentMean and not in Mean.
-	// But if several are far above the limit, they show a boil somewhere in the place, and Mean is theirs.
+	// PlaceUnknown says that this is high ground somewhere in the subregion, whose whole length is the KM. It is known only by
+	// bands, as in an outage. The subregion's other places cover it too, and have counted its sensors.
+	// Its Mean is of the bands that are heard now. It has a SilentMean, and ranks by that, if those of an earlier time were markedly higher.
+	PlaceUnknown bool `json:"place_unknown,omitempty"`
+	// Mean and Highest are of the reporting sensors' newest readings, and SilentMean of the last that the silent and unlocated
+	// ones measured here. A band counts as its middle. Each is nil if there are none. If most are silent, readings
+	// that got out only because they are alarming count in SilentMean and not in Mean.
 	Mean       *float64 `json:"mean"`
 	Highest    *float64 `json:"highest"`
 	SilentMean *float64 `json:"silent_mean"`
-	// SilentBoil says that a boil somewhere in the place has fallen silent in an outage, though most sensors are still
-	// heard. SilentMean is then the boil's, and the place ranks by it, as a blind one does.
+	// SilentTime is when the newest reading of SilentMean was taken.
+	SilentTime Time `json:"silent_time,omitempty"`
+	// SilentBoil says that no sensor still reads about as much as the SilentMean of a PlaceUnknown.
 	SilentBoil bool `json:"silent_boil,omitempty"`
 	// Direction is that of the Rate, or Unclear if too few readings arrive for one.
 	Direction Direction `json:"direction"`

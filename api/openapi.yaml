@@ -1020,6 +1020,7 @@ components:
         silent: {type: integer}
         retired: {type: integer}
         revoked: {type: integer}
+        unlocated: {type: integer, description: "Only in a place, and apart from `reporting`: sensors that were last located there, but whose newest reading is a band that does not speak for it."}
     LatestPart:
       allOf:
         - $ref: "#/components/schemas/Part"
@@ -1041,12 +1042,13 @@ components:
         age_seconds: {type: number, nullable: true, description: From `time` to the reply's `to`.}
         value: {type: number, nullable: true, description: "Null if the reading has expired, or was only witnessed."}
         band: {$ref: "#/components/schemas/Band"}
-        km: {type: number, description: Where the sensor was last known to be.}
+        km: {type: number, description: "Where it was taken. A band has none, unless its sensor cannot have moved."}
         delivered:
           type: object
           description: With a `band`, the last reading that did arrive, unless over 32 were witnessed since.
-          required: [time, value]
+          required: [time, value, km]
           properties:
+            km: {type: number}
             time: {$ref: "#/components/schemas/Time"}
             value: {type: number}
     Place:
@@ -1061,8 +1063,10 @@ components:
         census: {$ref: "#/components/schemas/Census"}
         mean: {type: number, nullable: true, description: Of the reporting sensors' newest readings.}
         highest: {type: number, nullable: true}
-        silent_mean: {type: number, nullable: true, description: "Of the silent sensors' last readings. Where most are silent, readings that got out only because they are alarming, as in an outage, count here and not in `mean`. But if several are far above the limit, they show a boil somewhere in the place, and `mean` is theirs. Once they have stopped, this is."}
-        silent_boil: {type: boolean, description: "A boil somewhere in the place has fallen silent in an outage, though most sensors are still heard. `silent_mean` is the boil's, and the place ranks by it, as when most are silent."}
+        silent_mean: {type: number, nullable: true, description: "Of the last that the silent and unlocated sensors measured here. Where those are most, the place ranks by it, and readings that got out only because they are alarming count here and not in `mean`."}
+        silent_time: {allOf: [{$ref: "#/components/schemas/Time"}], description: When the newest reading of `silent_mean` was taken.}
+        place_unknown: {type: boolean, description: "This is high ground somewhere in the subregion, known only by bands, as in an outage. `km` is the whole subregion, whose other places have counted its sensors too. It has a `silent_mean`, and ranks by that, if earlier bands were markedly higher than any heard now."}
+        silent_boil: {type: boolean, description: "No sensor still reads about as much as the `silent_mean` of a `place_unknown`."}
         direction: {type: string, enum: [rising, falling, steady, unclear], description: That of the `rate`. It is unclear if there is none.}
         rate: {$ref: "#/components/schemas/Rate"}
     Proof:

@@ -53,7 +53,7 @@ func ownReadingsKeepTheWindow(p page, _ running) {
 
 func worstLabelsStayInView(p page, _ running) {
 	p.alter("by=place", `a => ({...a, places: a.places.map(place => ({...place, stretches: ['Pump house', 'North polder dike'],
-		mean: 127.5, silent_mean: 118.2, census: {...place.census, reporting: 1, silent: 149}}))})`)
+		mean: 127.5, silent_mean: 118.2, silent_time: a.from, census: {...place.census, reporting: 1, silent: 149}}))})`)
 	p.see("#worst-places", "149 silent")
 	for _, width := range []int64{1280, 1366, 1440} {
 		p.do(chromedp.EmulateViewport(width, 900))

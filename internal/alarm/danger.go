@@ -33,6 +33,8 @@ type Measure struct {
 	Speaks bool `cbor:",omitempty"`
 	// GoesOn says that a late danger has lasted until after its alarm last asked, so that its reminder is no part of one backlog.
 	GoesOn bool `cbor:",omitempty"`
+	// Unplaced says that some readings were carried out of an outage without their places, so the KM may be too wide.
+	Unplaced bool `cbor:",omitempty"`
 }
 
 // Hold is how silence keeps a rule from ending. It is a stored format.

@@ -28,23 +28,25 @@ func TestTheLatestReadingsShowNoOldValueAsIfItWereNew(t *testing.T) {
 		return api.LastReading{Sensor: 100*subregion + 1, Subregion: subregion, State: state, Time: new(now - api.Time(1000*age)), AgeSeconds: &age, Value: value, KM: new(0.5)}
 	}
 	witnessed := heard(api.SensorReporting, 1, 2, nil)
-	witnessed.Band, witnessed.Delivered = &api.Band{new(90.0), new(95.0)}, &api.Sample{Time: now - 32_000, Value: 61}
+	witnessed.Band, witnessed.Delivered = &api.Band{new(90.0), new(95.0)}, &api.Sample{Time: now - 32_000, Value: 61, KM: 0.5}
+	witnessed.KM = nil
 	l := &api.Latest{Label: api.Unavailable, To: now, Heading: api.Heading{Query: api.Question{Kind: "pressure", Unit: "kPa"}}, Limits: api.Limits{High: new(80.0)},
 		Census:     api.Census{Reporting: 90, Over: 2, Silent: 30, Retired: 1},
 		Subregions: []api.LatestPart{{Part: api.Part{Subregion: 3, Label: api.Unavailable, Reason: "storage 3 is down"}, Gaps: 30, Census: api.Census{Silent: 30}}},
 		Sensors:    []api.LastReading{witnessed, heard(api.SensorReporting, 2, 11.6, new(88.0))},
 		Silent:     []api.LastReading{heard(api.SensorSilent, 3, 1800, new(120.0)), {Sensor: 303, Subregion: 3, State: api.SensorSilent}},
 		Places: []api.Place{{KM: api.KMRange{From: 1.5, To: 2}, Subregion: 3, Stretches: []string{"Pump house"}, Label: api.Unavailable,
-			Census: api.Census{Silent: 30}, SilentMean: new(99.0), Direction: api.Unclear}}}
+			Census: api.Census{Silent: 30}, SilentMean: new(99.0), SilentTime: now - 1_800_000, Direction: api.Unclear},
+			{KM: api.KMRange{From: 1.5, To: 2}, Subregion: 3, Label: api.Unavailable, PlaceUnknown: true, Census: api.Census{Reporting: 3, Over: 3}, Mean: new(98.0), Direction: api.Unclear}}}
 	var text strings.Builder
 	if err := printLatest(&text, l); err != nil {
 		t.Fatal(err)
 	}
 	for _, want := range []string{
-		"sensors 90 reporting, 2 of them above 80 kPa; 1 retired and 0 revoked are left out silent 30 sensors, last heard in subregion 3 gaps 30,",
+		"sensors 90 reporting, 2 of them above 80 kPa; 1 retired and 0 revoked are left out silent 30 sensors of subregion 3 gaps 30,",
 		"subregion 3 is unavailable: storage 3 is down",
-		"1.500-2.000 3 (Pump house) - - unclear 0 of 0 30, last at 99.0 unavailable",
-		"2 of 90 reporting", "101 1 0.500 2s 90 to 95 kPa only witnessed; delivered 61.0 kPa 32s ago 201 2 0.500 12s 88.0 kPa 2 of 30 silent",
+		"1.500-2.000 3 (Pump house) - - unclear 0 of 0 30, last at 99.0, 30m ago unavailable place unknown 3 98.0",
+		"2 of 90 reporting", "101 1 - 2s 90 to 95 kPa only witnessed, place unknown; delivered 61.0 kPa at km 0.500, 32s ago 201 2 0.500 12s 88.0 kPa 2 of 30 silent",
 		"301 3 0.500 30m silent last read 120.0 kPa; the subregion is unavailable 303 3 - - silent no reading on record",
 	} {
 		if !strings.Contains(strings.Join(strings.Fields(text.String()), " "), want) || strings.Contains(text.String(), " \n") {

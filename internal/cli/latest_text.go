@@ -65,7 +65,7 @@ func printCensus(w io.Writer, l *api.Latest) {
 		labelled[p.Label], reasons[p.Label] = append(labelled[p.Label], p.Subregion), cmp.Or(reasons[p.Label], p.Reason)
 	}
 	if silent != nil {
-		fmt.Fprintf(w, "silent     %s, last heard in %s\n", count(c.Silent, "sensor"), silent.Named(nil))
+		fmt.Fprintf(w, "silent     %s of %s\n", count(c.Silent, "sensor"), silent.Named(nil))
 	}
 	if gaps > len(l.Gaps) {
 		fmt.Fprintf(w, "gaps       %d, which --gaps all lists\n", gaps)
@@ -89,10 +89,17 @@ func addPlaces(w *bufio.Writer, previous *table, l *api.Latest) *table {
 		} else if p.Direction == api.Steady {
 			trend += fmt.Sprintf(" to within %.*f", api.RateDecimals(p.Rate.Margin), math.Abs(p.Rate.PerMinute)+p.Rate.Margin)
 		}
-		if p.SilentMean != nil && (p.Census.Blind() || p.SilentBoil) {
-			silent += ", last at " + figure(p.SilentMean, 1, "")
+		if p.Census.Unlocated > 0 {
+			silent += fmt.Sprintf(" and %d unlocated", p.Census.Unlocated)
 		}
-		t.row(fmt.Sprintf("%.3f-%.3f", p.KM.From, p.KM.To), strings.TrimPrefix(api.Subregions{p.Subregion}.Named(p.Stretches), "subregion "),
+		if p.SilentMean != nil && (p.Census.Blind() || p.PlaceUnknown) {
+			silent += fmt.Sprintf(", last at %s, %v ago", figure(p.SilentMean, 1, ""), api.Duration(l.To.UTC().Sub(p.SilentTime.UTC()).Round(time.Second)))
+		}
+		km := fmt.Sprintf("%.3f-%.3f", p.KM.From, p.KM.To)
+		if p.PlaceUnknown {
+			km = "place unknown"
+		}
+		t.row(km, strings.TrimPrefix(api.Subregions{p.Subregion}.Named(p.Stretches), "subregion "),
 			figure(p.Mean, 1, "-"), figure(p.Highest, 1, "-"), trend, fmt.Sprint(p.Census.Over, " of ", p.Census.Reporting), silent, p.Label)
 	}
 	return t
@@ -124,11 +131,13 @@ func addLastReadings(t *table, l *api.Latest, list []api.LastReading) {
 		if r.State == api.SensorSilent {
 			reading, notes = "silent", append(notes, lastWord(r, reading))
 		}
-		if r.Band != nil {
+		if r.Band != nil && r.KM == nil {
+			notes = append(notes, "only witnessed, place unknown")
+		} else if r.Band != nil {
 			notes = append(notes, "only witnessed")
 		}
 		if r.Delivered != nil {
-			notes = append(notes, fmt.Sprintf("delivered %s %s ago", value(r.Delivered.Value), age(math.Round(float64(l.To-r.Delivered.Time)/1000))))
+			notes = append(notes, fmt.Sprintf("delivered %s at km %.3f, %s ago", value(r.Delivered.Value), r.Delivered.KM, age(math.Round(float64(l.To-r.Delivered.Time)/1000))))
 		}
 		if label := doubts[r.Subregion]; label != "" {
 			notes = append(notes, "the subregion is "+string(label))

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"example.com/levee/internal/proto/report"
@@ -35,14 +34,6 @@ func (t *carriedTrail) note(c report.Claim) {
 		t.Band = max(t.Band, c.Band)
 	}
 	t.First, t.Slots = min(t.First, c.Period), t.Slots|1<<(t.Last-c.Period)
-}
-
-// lastingSlots is how many of a sensor's last slots show whether it had been alarming for some time.
-const lastingSlots = 6
-
-// lasting reports whether half of those were carried.
-func (t *carriedTrail) lasting() bool {
-	return 2*bits.OnesCount8(t.Slots%(1<<lastingSlots)) >= lastingSlots
 }
 
 // carriedTrails are in order of their sensors.
@@ -123,7 +114,7 @@ func (f *trailFinder) rewind(s int) carriedTrails {
 		for _, d := range f.carriedAt(s, period) {
 			if i, _ := trails.find(d.Sensor); sought[i].First <= period && period <= sought[i].Last {
 				trails[i].note(d.Claim)
-				sought[i].First = trails[i].Last - lastingSlots + 1
+				sought[i].First = trails[i].Last
 			}
 		}
 		oldest = slices.MinFunc(sought, func(a, b run) int { return cmp.Compare(a.First, b.First) }).First

@@ -73,7 +73,6 @@ func (f *lastFinder) appendHome(all []latest.Reading, home int) []latest.Reading
 		f.markFirstHeard(&r, sub.Tracks[w.member])
 		if c, s := carried.newest(w.id); c != nil && c.Last >= r.Heard {
 			r.Chosen = r.Chosen || c.Last > r.Heard
-			r.Brief = r.Chosen && !c.lasting()
 			f.takeBand(&r, c.Last, s, c.Band)
 		}
 		switch slot := (roster.Slot{Sensor: w.id, Period: owed}); {
@@ -103,7 +102,6 @@ func (f *lastFinder) markFirstHeard(r *latest.Reading, t track) {
 	if len(t) > 1 && r.Heard != latest.None && r.Alarming(&f.plan.Scales[f.q.Kind]) {
 		i := t.from(r.Heard)
 		r.Chosen = i > 0 && t[i].First.Period == r.Heard
-		r.Brief = r.Chosen
 	}
 }
 

@@ -1,14 +1,17 @@
 package ledger_test
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger"
+	"example.com/levee/internal/ledger/latest"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/known"
@@ -76,7 +79,13 @@ func TestAnOutageMakesNoCalmPlaceTheWorst(t *testing.T) {
 			return
 		}
 		places := o.before(p, true).Places
-		if !places[0].KM.Contains(0.73) || places[0].KM.To-places[0].KM.From > 0.08 || places[1].Subregion != 3 {
+		for _, place := range places {
+			if place.PlaceUnknown && place.Subregion%2 == 0 {
+				t.Fatalf("before period %d, calm subregion %d has high ground", p, place.Subregion)
+			}
+		}
+		places = slices.DeleteFunc(places, func(p api.Place) bool { return p.PlaceUnknown && p.Subregion == 1 })
+		if places[0].PlaceUnknown || !places[0].KM.Contains(0.73) || places[0].KM.To-places[0].KM.From > 0.08 || places[1].Subregion != 3 {
 			t.Fatalf("before period %d, the worst places are %+v", p, places[:2])
 		}
 		for _, place := range places {
@@ -84,6 +93,37 @@ func TestAnOutageMakesNoCalmPlaceTheWorst(t *testing.T) {
 				if place.Subregion%2 == 0 && mean != nil && *mean > 58 {
 					t.Fatalf("before period %d, calm subregion %d has a mean of %v", p, place.Subregion, *mean)
 				}
+			}
+		}
+	})
+}
+
+// Sensors of the calm lengths beside a boil walk into it, and their bands get out.
+func TestABandIsNotCreditedToWhereItsSensorWasLastLocated(t *testing.T) {
+	inBoil := func(metres float64) bool { return math.Abs(metres-730) < 40 }
+	outageOf(t, outageBegins+30, func(metres float64, _ roster.Period) float64 { return 50 + when(inBoil(metres), 70) }, func(o *outage, p roster.Period) {
+		if p <= outageBegins+1 { // until then, some still report from before it
+			return
+		}
+		l, unknown := o.before(p, true), 0
+		for _, place := range l.Places {
+			calm := !place.KM.Contains(0.73)
+			switch {
+			case place.PlaceUnknown:
+				if unknown++; place.Subregion != 1 || place.Mean == nil || math.Abs(*place.Mean-120) > 15 {
+					t.Fatalf("before period %d, this is said to be high ground: %+v", p, place)
+				}
+			case place.Census.Over > 0 || place.Mean != nil || place.SilentTime >= o.plan.PeriodStart(outageBegins).Stamp() || calm && *place.SilentMean > 60:
+				t.Fatalf("before period %d, a place that nothing has located since the outage began is last at %v: %+v", p, *place.SilentMean, place)
+			}
+		}
+		bySensor := o.before(p, false)
+		if unknown != 1 || l.Census != bySensor.Census || l.Census.Over < 5 || l.Census.Unlocated > 0 {
+			t.Fatalf("before period %d, there are %d unknown places, and %+v", p, unknown, l.Census)
+		}
+		for _, r := range slices.Concat(bySensor.Sensors, bySensor.Silent) {
+			if (r.KM == nil) != (r.Band != nil) || r.Band != nil && r.Delivered == nil {
+				t.Fatalf("before period %d, it lists %+v", p, r)
 			}
 		}
 	})
@@ -138,6 +178,20 @@ func TestALongLagMakesNoTrendOld(t *testing.T) {
 	}
 }
 
+func TestAnUnavailablePlaceIsNotCalledFalling(t *testing.T) {
+	f := fieldOf(t, 30*time.Second, func(_ int, minute float64) float64 { return 120 - 33*max(0, minute-18) })
+	q := latestAt(f.plan, f.plan.Start.Add(20*time.Minute-time.Millisecond), []int{0}, query.Latest{ByPlace: true})
+	q.Kind = roster.Pressure
+	for label, want := range map[api.Label]api.Direction{api.GapsExplained: api.Falling, api.Unavailable: api.Unclear} {
+		a := q.EmptyAnswer()
+		a.Subregions = []api.Part{{Label: label}}
+		_ = f.AppendLatest(a, q, carryOn)
+		if l, err := latest.Merge(f.plan, &q, a); err != nil || l.Places[0].Direction != want {
+			t.Errorf("%s: %+v, %v", label, l, err)
+		}
+	}
+}
+
 func TestTheFirstBandsAfterAnOutageDoNotEndABoil(t *testing.T) {
 	const ends = outageBegins + 6
 	o := outageOf(t, ends, func(metres float64, _ roster.Period) float64 { return 50 + when(math.Abs(metres-730) < 20, 60) }, func(*outage, roster.Period) {})
@@ -146,8 +200,8 @@ func TestTheFirstBandsAfterAnOutageDoNotEndABoil(t *testing.T) {
 		witness.Witnessed = []report.Claim{reading(id, ends, 1, 500).Claim(o.plan)}
 		o.Enter([]ledger.Verified{witness})
 	}
-	if p := o.before(ends+1, true).Places[0]; !p.KM.Contains(0.73) || *p.Mean < 95 {
-		t.Errorf("the worst place is km %v, at %v", p.KM, *p.Mean)
+	if p := o.before(ends+1, true).Places[0]; p.PlaceUnknown || !p.KM.Contains(0.73) || p.Mean != nil || *p.SilentMean < 95 {
+		t.Errorf("the worst place is %+v", p)
 	}
 }
 
@@ -159,7 +213,7 @@ func TestABoilThatBeginsInAnOutageRanksAboveDampGround(t *testing.T) {
 		if p <= begins+1 {
 			return
 		}
-		if worst := o.before(p, true).Places[0]; worst.Subregion != 1 || worst.Mean == nil || *worst.Mean < 100 {
+		if worst := o.before(p, true).Places[0]; worst.Subregion != 1 || !worst.PlaceUnknown || *cmp.Or(worst.Mean, worst.SilentMean) < 100 {
 			t.Errorf("before period %d, the worst place is %+v", p, worst)
 		}
 	})
@@ -209,7 +263,7 @@ func TestABoilThatDrownsInAnOutageKeepsItsRankAmidASeep(t *testing.T) {
 		return seepAndBoil(500)(metres, p)
 	}, func(o *outage, p roster.Period) {
 		places := o.before(p, true).Places
-		if worst := places[0]; p > boilDrowns+1 && (worst.Subregion != 1 || !worst.SilentBoil || *worst.SilentMean < 135 || *worst.Mean > 100) {
+		if worst := places[0]; p > boilDrowns+1 && (worst.Subregion != 1 || !worst.SilentBoil || *worst.SilentMean < 135 || worst.Mean != nil && *worst.Mean > 100) {
 			t.Errorf("before period %d, the worst place is %+v", p, worst)
 		}
 		for _, place := range places {
@@ -236,8 +290,8 @@ func TestABoilThatIsStillHeardIsNotCalledSilent(t *testing.T) {
 		}
 		return 50 + when(metres >= 500 && metres < 1000, 50) + when(metres >= 1500, 65)
 	}, func(o *outage, p roster.Period) {
-		if worst := o.before(p, true).Places[0]; p > begins+1 && (worst.Subregion != 1 || worst.SilentBoil || *worst.Mean < 135) {
-			t.Errorf("before period %d, the worst place is %+v, at %v", p, worst, *worst.Mean)
+		if worst := o.before(p, true).Places[0]; p > begins+1 && (worst.Subregion != 1 || worst.SilentBoil || *cmp.Or(worst.SilentMean, worst.Mean) < 135) {
+			t.Errorf("before period %d, the worst place is %+v", p, worst)
 		}
 	})
 }

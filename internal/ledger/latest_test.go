@@ -121,7 +121,8 @@ func (a *account) word(id roster.SensorID, p roster.Period) string {
 	q := latestAt(a.plan, a.plan.PeriodStart(p)-1e6, []int{2, 3}, query.Latest{})
 	q.Kind, q.Watermark, q.Filter.Sensors = a.plan.Kind(id), q.To, api.SensorSet{{int(id), int(id)}}
 	l := latestOf(a.t, a.plan, q, a.Ledger)
-	text := fmt.Sprint(l.Census)
+	c := l.Census
+	text := fmt.Sprint("{", c.Reporting, c.Over, c.Silent, c.Retired, c.Revoked, "}")
 	for _, r := range append(l.Sensors, l.Silent...) {
 		text += fmt.Sprint(" ", r.State, " up to ", upperEdge(r.Value, r.Band))
 		if r.Time != nil {

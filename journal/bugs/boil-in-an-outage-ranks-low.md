@@ -38,3 +38,5 @@ The new rank does not help where a boil is no longer heard, and its sensors walk
 **Tests.** `TestABoilThatBeginsInAnOutageRanksAboveDampGround`, `TestABoilThatBeginsAndFallsSilentInAnOutageKeepsItsRank`, `TestAFloodIsNotLastAtTheMeanOfItsBandsAndOlderCalm`, `TestABoilThatDrownsInAnOutageKeepsItsRankAmidASeep`, `TestALowBoilInAnOutageShowsInTheBandsOfSeveralPeriods`.
 
 **A model that tested `silent_boil`** found that the CSV lacked it. It is now the last column: `TestTheCSVOfLatestMarksASilentBoil`. It also saw a living boil get the mark for 4 to 20 s at a time, with the right rank. It takes three present bands to show a boil, and at times fewer got out. Once last words have shown it, one present reading within 10 kPa of them now gives the place its mean, up to theirs, and there is no mark: `TestABoilThatIsStillHeardIsNotCalledSilent`. The cost is that the scatter of a high seep can pass for a drowned boil's reading for a period, and the place then ranks up to 10 kPa lower.
+
+**Later,** such high ground became [an entry of its own](band-credited-to-an-old-place.md), with no place.

@@ -14,3 +14,5 @@ Places are divided by values at the positions where they were measured. An `unav
 **What is left.** A boil that begins within an outage, among walking sensors, [gives its subregion its mean](boil-in-an-outage-ranks-low.md) but is no place of its own. Nothing says where it is.
 
 **Tests.** `TestAnOutageMakesNoCalmPlaceTheWorst` and `TestTheFirstBandsAfterAnOutageDoNotEndABoil`.
+
+**Later,** bands were [taken out of places altogether](band-credited-to-an-old-place.md), and the rules for when one counts among the last known went with them.

@@ -21,7 +21,7 @@ func (r *Rule) RateAt(plan *roster.Plan, s int, readings []Reading, places ...ap
 		return slices.DeleteFunc(slices.Clone(readings), func(h Reading) bool { return !km.Contains(plan.KM(s, h.X)) })
 	}
 	consider := func(km api.KMRange, counts func(*api.Rate) bool) {
-		if found := panelOf(in(km, readings), end, plan.Period).Rate(); found != nil && counts(found) && (worst == nil || found.Beats(&worst.Rate)) {
+		if found := rateOf(in(km, readings), end, plan.Period); found != nil && counts(found) && (worst == nil || found.Beats(&worst.Rate)) {
 			worst = &api.LocalRate{Rate: *found, Subregion: s, KM: km}
 		}
 	}
@@ -40,6 +40,17 @@ func (r *Rule) RateAt(plan *roster.Plan, s int, readings []Reading, places ...ap
 		}
 	}
 	return worst
+}
+
+// rateOf claims a fall only if the readings that have arrived show one by themselves. A band is placed
+// where its sensor last was, so the calm bands of sensors that have walked out of a boil would fake one.
+func rateOf(readings []Reading, end roster.Time, period time.Duration) *api.Rate {
+	found := panelOf(readings, end, period).Rate()
+	if found == nil || found.Direction != api.Falling {
+		return found
+	}
+	arrived := slices.DeleteFunc(slices.Clone(readings), func(h Reading) bool { return h.Value.Min != h.Value.Max })
+	return panelOf(arrived, end, period).Rate()
 }
 
 func panelOf(readings []Reading, end roster.Time, period time.Duration) *rate.Panel {

@@ -45,6 +45,25 @@ func TestABoilInASeepageIsNotCalledSteady(t *testing.T) {
 	}
 }
 
+func TestBandsOfSensorsThatHaveWalkedOutOfABoilAreNoFall(t *testing.T) {
+	plan, r := planOf(t, 200), rule(t, api.Threshold{Above: new(80.0)})
+	direction := func(later roster.Range) api.Direction {
+		random := rand.New(rand.NewPCG(1, 1))
+		var readings []danger.Reading
+		for i := range 512 {
+			h := danger.Reading{Taken: second(i * 30 / 16), Sensor: roster.SensorID(i % 16), Value: exactly(120 + 13*random.NormFloat64()), X: uint8(100 + 2*(i%16)), Placed: true}
+			if i >= 480 && i%4 > 0 {
+				h.Value = later
+			}
+			readings = append(readings, h)
+		}
+		return r.RateAt(plan, 2, readings, api.KMRange{From: plan.KM(2, 100), To: plan.KM(2, 130)}).Direction
+	}
+	if banded, arrived := direction(roster.Range{Min: 451, Max: 500}), direction(exactly(48)); banded == api.Falling || arrived != api.Falling {
+		t.Errorf("by calm bands it is %s, and by calm readings %s", banded, arrived)
+	}
+}
+
 func TestSensorsThatDrownAreNoFall(t *testing.T) {
 	plan, r := planOf(t, 200), rule(t, api.Threshold{Above: new(80.0)})
 	rise := rule(t, api.Threshold{Rise: new(5.0)})

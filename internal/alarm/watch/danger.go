@@ -281,8 +281,9 @@ func (o *dangerMonitor) follow(l evaluation, st stand, met, takenAway bool) {
 		return
 	}
 	delete(o.calmSince, standingRule{l.subregion, last.Cause})
+	placed := l.clear && wasUnplaced(last) && !lackPlaces(o.read(l.subregion, r, r.Window(), l.present))
 	// No reading at all is also what a clock sees that is fast like every other, and its record would be dated ahead.
-	if hold, news := o.holdOf(l, st, silent); (met || l.clear) && (news || o.renewalDue(l, r, open)) && o.peak(l, r) != nil {
+	if hold, news := o.holdOf(l, st, silent); (met || l.clear) && (news || placed || o.renewalDue(l, r, open)) && o.peak(l, r) != nil {
 		ev := o.raising(l, r, met)
 		ev.Reason += silenceText(silent, met, hold)
 		if ev.Measure.Hold, ev.Sequel = hold, takenAway; takenAway {
@@ -398,18 +399,18 @@ func (o *dangerMonitor) raise(l evaluation, r *danger.Rule, asks []danger.Ask) {
 	o.recordAsking(l.subregion, ev, asks)
 }
 
-// raising returns a rule's Raise, which keeps the place of the last if the rule is not met.
+// raising returns a rule's Raise, which keeps the place of the last if the rule is not met, unless that was not known and now is.
 func (o *dangerMonitor) raising(l evaluation, r *danger.Rule, met bool) *alarm.Event {
 	s, heard := l.subregion, o.read(l.subregion, r, r.Window(), l.present)
 	f := alarm.Finding{Kind: api.Danger, Cause: causeOf(r), Name: r.Name, Reason: l.dated(r.Explain(s, heard))}
-	places := r.Places(o.plan, s, heard)
+	places, unplaced := r.Places(o.plan, s, heard), lackPlaces(heard)
 	if st := o.standsAs(s, r); st != nil {
-		if f.Cause = st.last.Cause; !met {
-			places = []api.KMRange{st.last.KM}
+		if f.Cause = st.last.Cause; !met && (unplaced || !wasUnplaced(st.last)) {
+			places, unplaced = []api.KMRange{st.last.KM}, wasUnplaced(st.last)
 		}
 	}
 	m := &alarm.Measure{Peak: o.peak(l, r), Rule: new(r.Threshold), Unmet: !met, Stirring: roster.Span{First: s, Last: s}}
-	m.Rate = o.rateAt(s, r, l.present, places...)
+	m.Rate, m.Unplaced = trusted(o.rateAt(s, r, l.present, places...), l.clear), unplaced
 	if o.openDanger(s) == nil {
 		m.Stirring = roster.Span{First: o.floodExtent(l, r, -1), Last: o.floodExtent(l, r, +1)}
 	}

@@ -16,11 +16,15 @@ type ground struct {
 }
 
 func (g *ground) add(r *Reading, plan *roster.Plan, scale *roster.Scale) {
-	level, known := r.levelAtPosition(plan, scale)
+	level, known := r.earlierValue()
+	if r.located(plan) && (!r.Chosen || r.State == Reporting) {
+		values, heard := r.values(scale)
+		level, known = middle(values), heard
+	}
 	if !known || !r.Placed || r.State > Silent {
 		return
 	}
-	present := r.State == Reporting && r.walked(plan) <= samePlace
+	present := r.State == Reporting && r.located(plan)
 	if present {
 		g.reporting = append(g.reporting, r.cell())
 	}

@@ -30,11 +30,11 @@ func Merge(plan *roster.Plan, q *query.Query, a *api.Answer) (*api.Latest, error
 	}
 	for i := range whole.Places {
 		p := &whole.Places[i]
-		m.Census.Add(p.Census)
-		m.part(p.Subregion).Census.Add(p.Census)
+		m.Census.Add(p.sensors())
+		m.part(p.Subregion).Census.Add(p.sensors())
 	}
 	if q.Latest.ByPlace {
-		for _, p := range worst(whole.Places, q.Latest.Top) {
+		for _, p := range worst(append(whole.Places, unlocatedPlaces(whole.Places, plan, scale)...), q.Latest.Top) {
 			m.Places = append(m.Places, m.place(&p))
 		}
 	}
@@ -49,9 +49,6 @@ func joinShares(plan *roster.Plan, q *query.Query, packed [][]byte) (*Share, err
 		var sh Share
 		if err := codec.DecodeOwn(blob, &sh); err != nil {
 			return nil, fmt.Errorf("cannot read a shard's latest readings: %w", err)
-		}
-		for i, chosen := range sh.Chosen {
-			sh.Places[i].chosen = chosen
 		}
 		shard := plan.ShardOf(sh.Places[0].Subregion)
 		whole.Places, whole.Listed, answered[shard] = append(whole.Places, sh.Places...), append(whole.Listed, sh.Listed...), true
@@ -98,13 +95,16 @@ func (m merger) place(p *Place) api.Place {
 		return math.Round((float64(p.Subregion)+float64(cell)/Cells)*m.plan.Length) / 1000
 	}
 	place := api.Place{KM: api.KMRange{From: edge(int(p.First)), To: edge(int(p.Last) + 1)}, Subregion: p.Subregion, Stretches: m.plan.InForce().Stretches.Holding(p.Subregion),
-		Label: m.part(p.Subregion).Label, Census: p.Census, SilentBoil: p.silentBoil(), Direction: api.Unclear}
+		Label: m.part(p.Subregion).Label, Census: p.Census, PlaceUnknown: p.unknown, SilentBoil: p.silentBoil, Direction: api.Unclear}
 	place.Mean, place.SilentMean = p.means()
 	if place.Mean != nil {
 		place.Highest = new(p.Reporting.Highest.Float())
 	}
-	// Where readings may be missing unseen, nothing rules out a rise.
-	if p.Rate != nil && (p.Rate.Direction != api.Steady || place.Label != api.Unavailable) {
+	if place.SilentMean != nil {
+		place.SilentTime = cmp.Or(p.Silent.Newest, p.Chosen.Newest).Stamp()
+	}
+	// Where readings may be missing unseen, nothing rules out a rise, nor shows a fall.
+	if p.Rate != nil && (place.Label != api.Unavailable || p.Rate.Direction != api.Steady && p.Rate.Direction != api.Falling) {
 		place.Direction, place.Rate = p.Rate.Direction, p.Rate
 	}
 	return place
@@ -119,17 +119,19 @@ func (m merger) list(all readings) []api.LastReading {
 	list := make([]api.LastReading, len(all))
 	for i := range all {
 		r, f, entry := &all[i], &figures[i], &list[i]
-		taken := func(p roster.Period) api.Time { return m.plan.TimeOf(roster.Slot{Sensor: r.Sensor, Period: p}).Stamp() }
 		entry.Sensor, entry.Subregion, entry.State = int(r.Sensor), int(r.Subregion), api.SensorReporting
 		if r.State == Silent {
 			entry.State, entry.Unheard = api.SensorSilent, m.part(entry.Subregion).Label == api.Unavailable
 		}
 		if r.Heard != None {
-			f.time = taken(r.Heard)
+			f.time = r.taken(m.plan, r.Heard).Stamp()
 			f.age, entry.Time, entry.AgeSeconds = float64(m.To-f.time)/1000, &f.time, &f.age
 		}
 		if r.Placed {
-			f.km, entry.KM = m.plan.KM(int(r.PlacedIn), r.X), &f.km
+			f.km = m.plan.KM(int(r.PlacedIn), r.X)
+		}
+		if r.Placed && r.located(m.plan) {
+			entry.KM = &f.km
 		}
 		if r.Witnessed {
 			entry.Band = new(query.Edges(m.scale.Range(r.Band)))
@@ -137,7 +139,7 @@ func (m merger) list(all readings) []api.LastReading {
 		switch {
 		case r.Delivered == None:
 		case r.Witnessed:
-			entry.Delivered = &api.Sample{Time: taken(r.Delivered), Value: r.Value.Float()}
+			entry.Delivered = &api.Sample{Time: r.taken(m.plan, r.Delivered).Stamp(), Value: r.Value.Float(), KM: f.km}
 		default:
 			f.value, entry.Value = r.Value.Float(), &f.value
 		}

@@ -26,14 +26,18 @@ type Place struct {
 	Subregion   int
 	First, Last uint8
 	Rate        *api.Rate
-	Census      api.Census
-	// Reporting and Silent are the newest values of the sensors in those states.
-	Reporting, Silent tally
-	// chosen travels in the Share.
-	chosen []chosenWord
-	// unlocated is the present readings of high ground that may be here, and is no place of its own.
-	// lastUnlocated is the same for last words of any age. See markUnlocated.
-	unlocated, lastUnlocated tally
+	// Census counts each sensor whose last position is here. UnlocatedOver is how many of its Unlocated are beyond a limit.
+	Census        api.Census
+	UnlocatedOver int
+	// Reporting has the newest values of the reporting sensors, and Chosen those among them that are Chosen.
+	// Silent has the last that the others measured here.
+	Reporting, Chosen, Silent tally
+	// Words are the alarming readings of those sensors which do not speak for the place.
+	Words []word
+	// unknown is set if this stands for high ground that is somewhere in the subregion. Other places have counted its sensors.
+	unknown bool
+	// silentBoil is as in api.Place.
+	silentBoil bool
 }
 
 // tally sums up some values.
@@ -41,20 +45,14 @@ type tally struct {
 	_          struct{} `cbor:",toarray"`
 	Count, Sum int64
 	Highest    roster.Value
+	Newest     roster.Time
 }
 
-func tallyOf(values []roster.Value) (t tally) {
-	for _, v := range values {
-		t.add(v)
-	}
-	return t
-}
-
-func (t *tally) add(v roster.Value) {
+func (t *tally) add(v roster.Value, taken roster.Time) {
 	if t.Count == 0 || v > t.Highest {
 		t.Highest = v
 	}
-	t.Count, t.Sum = t.Count+1, t.Sum+int64(v)
+	t.Count, t.Sum, t.Newest = t.Count+1, t.Sum+int64(v), max(t.Newest, taken)
 }
 
 func (t *tally) mean() *float64 {
@@ -66,24 +64,13 @@ func (t *tally) mean() *float64 {
 
 // means returns those of the reporting and of the silent sensors. Where most are silent, readings
 // that got out because they are alarming are no sample of the present. They count among the last known.
-// If they show high ground that is no place of its own, the means are that ground's.
 func (p *Place) means() (present, lastKnown *float64) {
-	var moved tally
+	reporting, silent := p.Reporting, p.Silent
 	if p.Census.Blind() {
-		moved = tallyOf(presentValues(p.chosen))
-		if 2*moved.Count >= p.Reporting.Count {
-			moved = p.Reporting // the few others may well have been picked too
-		}
+		reporting.Count, reporting.Sum = reporting.Count-p.Chosen.Count, reporting.Sum-p.Chosen.Sum
+		silent.Count, silent.Sum = silent.Count+p.Chosen.Count, silent.Sum+p.Chosen.Sum
 	}
-	reporting := tally{Count: p.Reporting.Count - moved.Count, Sum: p.Reporting.Sum - moved.Sum}
-	silent := tally{Count: p.Silent.Count + moved.Count, Sum: p.Silent.Sum + moved.Sum}
-	return cmp.Or(p.unlocated.mean(), reporting.mean()), cmp.Or(p.lastUnlocated.mean(), silent.mean())
-}
-
-// silentBoil reports whether high ground has fallen silent amid lower ground whose bands still get out. Those say nothing of it.
-func (p *Place) silentBoil() bool {
-	present, lastKnown := p.means()
-	return p.lastUnlocated.Count > 0 && !p.Census.Blind() && (present == nil || *lastKnown >= *present+leastStep)
+	return reporting.mean(), silent.mean()
 }
 
 // level is what places are ranked by. One does not get better by losing its sensors.
@@ -93,15 +80,22 @@ func (p *Place) level() float64 {
 	if present != nil {
 		level = *present
 	}
-	if lastKnown != nil && (p.Census.Blind() || p.silentBoil()) {
+	if lastKnown != nil && (p.Census.Blind() || p.unknown) {
 		level = max(level, *lastKnown)
 	}
 	return level
 }
 
+// sensors returns what the place adds to its subregion's census, in which a sensor reports wherever it has walked.
+func (p *Place) sensors() api.Census {
+	c := p.Census
+	c.Reporting, c.Over, c.Unlocated = c.Reporting+c.Unlocated, c.Over+p.UnlocatedOver, 0
+	return c
+}
+
 // worst sorts the places. Unless top is 0 it keeps so many, and so many again that are blind.
 func worst(places []Place, top int) []Place {
-	slices.SortFunc(places, func(a, b Place) int {
+	slices.SortStableFunc(places, func(a, b Place) int {
 		return cmp.Or(cmp.Compare(b.level(), a.level()), a.Subregion-b.Subregion, cmp.Compare(a.First, b.First))
 	})
 	kept := map[bool]int{}
@@ -111,34 +105,55 @@ func worst(places []Place, top int) []Place {
 	})
 }
 
-// count adds a sensor to the place.
+// count adds a sensor whose last position is here, or nearest to here.
 func (p *Place) count(r *Reading, plan *roster.Plan, scale *roster.Scale) {
-	level, known := r.level(scale)
-	// A calm band from a sensor that may have walked out of a boil does not show that the boil has ended.
-	if cells := int(p.Last-p.First) + 1; cells < Cells && r.Delivered != None && !r.Alarming(scale) && r.walked(plan) > plan.Length*float64(cells)/Cells {
-		level = max(level, r.Value)
-	}
-	if values, known := r.values(scale); known && r.Chosen && r.State <= Silent {
-		p.chosen = append(p.chosen, chosenWord{Heard: r.Heard, Value: middle(values), Silent: r.State == Silent})
-	}
-	switch r.State {
-	case Reporting:
-		p.Census.Reporting++
-		if known {
-			p.Reporting.add(level)
-		}
-		if r.Alarming(scale) {
-			p.Census.Over++
-		}
-	case Silent:
-		p.Census.Silent++
-		if known {
-			p.Silent.add(level)
-		}
-	case Retired:
+	switch {
+	case r.State == Retired:
 		p.Census.Retired++
-	case Revoked:
+	case r.State == Revoked:
 		p.Census.Revoked++
+	case r.speaksFor(p, plan):
+		p.countSample(r, plan, scale)
+	default:
+		p.countUnlocated(r, plan, scale)
+	}
+}
+
+func (p *Place) countSample(r *Reading, plan *roster.Plan, scale *roster.Scale) {
+	values, known := r.values(scale)
+	if r.State == Silent {
+		if p.Census.Silent++; known {
+			p.Silent.add(middle(values), r.taken(plan, r.Heard))
+		}
+		return
+	}
+	if p.Census.Reporting++; known {
+		p.Reporting.add(middle(values), r.taken(plan, r.Heard))
+	}
+	if r.Chosen {
+		p.Chosen.add(middle(values), r.taken(plan, r.Heard))
+	}
+	if r.Alarming(scale) {
+		p.Census.Over++
+	}
+}
+
+// countUnlocated adds a sensor whose newest reading does not speak for the place. What it measured here before still does.
+func (p *Place) countUnlocated(r *Reading, plan *roster.Plan, scale *roster.Scale) {
+	if value, known := r.earlierValue(); known && p.First <= r.X && r.X <= p.Last {
+		p.Silent.add(value, r.taken(plan, r.Delivered))
+	}
+	alarming := r.Alarming(scale)
+	if alarming {
+		values, _ := r.values(scale)
+		p.Words = append(p.Words, word{Taken: r.taken(plan, r.Heard), Value: middle(values), Silent: r.State == Silent})
+	}
+	if r.State == Silent {
+		p.Census.Silent++
+		return
+	}
+	if p.Census.Unlocated++; alarming {
+		p.UnlocatedOver++
 	}
 }
 

@@ -42,9 +42,8 @@ type Reading struct {
 	Band      roster.Band
 	Witnessed bool
 	State     State
-	// Chosen is set if the reading is known only because it is alarming: it was carried along the levee, or sent ahead of
-	// a backlog. Brief is then set too, unless something shows that the ground was alarming for more than a moment.
-	Chosen, Brief bool
+	// Chosen is set if the reading is known only because it is alarming: it was carried along the levee, or sent ahead of a backlog.
+	Chosen bool
 }
 
 // Alarming reports whether the newest reading is known to be beyond an alarm limit.
@@ -70,19 +69,6 @@ func middle(values roster.Range) roster.Value {
 		return values.Max
 	}
 	return roster.Value((int(values.Min) + int(values.Max)) / 2)
-}
-
-// cell returns the part of its Subregion that is nearest to its last position.
-func (r *Reading) cell() uint8 {
-	switch {
-	case !r.Placed:
-		return Cells / 2
-	case r.PlacedIn < r.Subregion:
-		return 0
-	case r.PlacedIn > r.Subregion:
-		return Cells - 1
-	}
-	return r.X
 }
 
 // readings are packed by hand, since a shard has tens of thousands.
@@ -133,7 +119,7 @@ func (all readings) MarshalBinary() ([]byte, error) {
 		r := &all[i]
 		b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, uint32(r.Heard-None)), uint32(r.Delivered-None)), uint32(r.Sensor))
 		b = le.AppendUint16(le.AppendUint16(le.AppendUint16(b, r.Subregion), uint16(r.Value)), r.PlacedIn)
-		b = append(b, r.X, bit(r.Placed), byte(r.Band), bit(r.Witnessed), byte(r.State), bit(r.Chosen)|bit(r.Brief)<<1)
+		b = append(b, r.X, bit(r.Placed), byte(r.Band), bit(r.Witnessed), byte(r.State), bit(r.Chosen))
 	}
 	return b, nil
 }
@@ -149,7 +135,7 @@ func (all *readings) UnmarshalBinary(b []byte) error {
 			Heard: roster.Period(le.Uint32(b)) + None, Delivered: roster.Period(le.Uint32(b[4:])) + None, Sensor: roster.SensorID(le.Uint32(b[8:])),
 			Subregion: le.Uint16(b[12:]), Value: roster.Value(le.Uint16(b[14:])), PlacedIn: le.Uint16(b[16:]),
 			X: b[18], Placed: b[19] != 0, Band: roster.Band(b[20]), Witnessed: b[21] != 0, State: State(b[22]),
-			Chosen: b[23]&1 != 0, Brief: b[23]&2 != 0,
+			Chosen: b[23] != 0,
 		})
 	}
 	return nil

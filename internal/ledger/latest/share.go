@@ -17,8 +17,6 @@ type Share struct {
 	// Border are the sensors that another shard follows too, wherever they are. Two shards may
 	// differ on that for a moment, so neither can say whose they are.
 	Border readings
-	// Chosen has those words of each place. It is apart from them, since 0.5.0 takes only a Place of its own length.
-	Chosen [][]chosenWord
 }
 
 // NewShare takes the newest reading of every sensor that can be in the subregions of a query, which are one shard's. The places have no rates yet.
@@ -26,9 +24,6 @@ func NewShare(plan *roster.Plan, q *query.Query, all []Reading) *Share {
 	sh, scale := new(Share), &plan.Scales[q.Kind]
 	first := q.Subregions[0]
 	grounds := make([]ground, q.Subregions[len(q.Subregions)-1]-first+1)
-	if q.Latest.ByPlace {
-		bearOut(all)
-	}
 	inner := readings(all[:0])
 	for _, r := range all {
 		asked := covers(plan, q, &r)
@@ -45,9 +40,6 @@ func NewShare(plan *roster.Plan, q *query.Query, all []Reading) *Share {
 		sh.Places = divide(sh.Places, wholeOf(plan, q, s), grounds[s-first].samples(plan))
 	}
 	sh.count(inner, plan, scale)
-	for i := range sh.Places {
-		sh.Chosen = append(sh.Chosen, sh.Places[i].chosen)
-	}
 	switch top := q.Latest.Top; {
 	case q.Latest.ByPlace:
 	case top == 0:
@@ -91,7 +83,6 @@ func (sh *Share) count(all readings, plan *roster.Plan, scale *roster.Scale) {
 		}
 		sh.Places[at].count(r, plan, scale)
 	}
-	markUnlocated(sh.Places, scale)
 }
 
 // wholeOf returns as much of one of its subregions as a query covers.

@@ -63,7 +63,8 @@ func (o *objects) appendLastReading(buf []byte, r *api.LastReading) []byte {
 	}
 	if buf = o.appendOptional(buf, `,"km":`, r.KM); r.Delivered != nil {
 		buf = o.appendTime(append(buf, `,"delivered":{"time":"`...), r.Delivered.Time)
-		buf = append(o.appendFloat(append(buf, `","value":`...), &r.Delivered.Value), '}')
+		buf = o.appendFloat(append(buf, `","value":`...), &r.Delivered.Value)
+		buf = append(o.appendFloat(append(buf, `,"km":`...), &r.Delivered.KM), '}')
 	}
 	return append(buf, '}')
 }
@@ -73,7 +74,7 @@ func latestCSV(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
 	out := &pieces{buf: buf, flush: flush}
 	w := newNamedCSV(out, "record", "label", "subregion", "sensor", "time", "age_seconds", "value", "km", "band_above", "band_max", "last_value", "last_value_time",
 		"km_from", "km_to", "mean", "highest", "silent_mean", "direction", "per_minute", "margin", "reporting", "over", "silent", "retired", "revoked",
-		"from", "to", "cause", "reason", "watermark", "kind", "unit", "network", "asked_sensors", "asked_km", "silent_boil")
+		"from", "to", "cause", "reason", "watermark", "kind", "unit", "network", "asked_sensors", "asked_km", "silent_boil", "place_unknown", "unlocated", "silent_time", "last_value_km")
 	labels := map[int]api.Label{}
 	begin := func(record string, subregion int) {
 		w.cells[0], w.cells[1], w.cells[2] = record, string(labels[subregion]), strconv.Itoa(subregion)
@@ -102,6 +103,13 @@ func latestCSV(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
 		if p.SilentBoil {
 			w.set("silent_boil", "true")
 		}
+		if p.PlaceUnknown {
+			w.set("place_unknown", "true")
+		}
+		w.set("unlocated", strconv.Itoa(p.Census.Unlocated))
+		if p.SilentMean != nil {
+			w.set("silent_time", p.SilentTime.String())
+		}
 		if p.Rate != nil {
 			w.set("per_minute", number(&p.Rate.PerMinute), number(&p.Rate.Margin))
 			w.set("from", p.Rate.From.String(), p.Rate.To.String())
@@ -110,10 +118,14 @@ func latestCSV(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
 		w.endLine()
 	}
 	w.Flush()
-	rest := strings.Repeat(",", len(w.cells)-1-w.columns["last_value_time"]) + "\r\n"
+	rest := strings.Repeat(",", len(w.cells)-1-w.columns["last_value_time"])
 	for _, list := range [][]api.LastReading{l.Sensors, l.Silent} {
 		for i := 0; i < len(list) && out.pass(); i++ {
 			out.buf = append(out.appendLastReadingCells(out.buf, &list[i], labels[list[i].Subregion]), rest...)
+			if delivered := list[i].Delivered; delivered != nil {
+				out.buf = appendNumber(out.buf, delivered.KM)
+			}
+			out.text("\r\n")
 		}
 	}
 	for _, g := range l.Gaps {

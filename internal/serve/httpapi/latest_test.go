@@ -56,7 +56,7 @@ func TestTheLatestReadingsInEachFormat(t *testing.T) {
 			if records[line[0]]++; line[6] != "" {
 				values++
 			}
-			if got := strings.Join(line[6:11], ","); line[0] == "silent" && got != ",3.251,,,76.8" || line[0] == "reporting" && line[3] == "45" && got != ",0.751,80,85,85" {
+			if got := strings.Join(line[6:11], ","); line[0] == "silent" && got != ",3.251,,,76.8" || line[0] == "reporting" && line[3] == "45" && got+","+line[len(line)-1] != ",,80,85,85,0.751" {
 				t.Errorf("the CSV has %q", line)
 			}
 		}

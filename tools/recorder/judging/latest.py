@@ -68,6 +68,8 @@ def is_true(rec: Record, q: Query, key: Slot, r: Json) -> bool:
     kind, value, subregion, km = rec.truth.read.get(key, ("", 0, 0, 0))
     if "delivered" in r and r["delivered"]["value"] not in rec.truth.versions((key[0], ms(r["delivered"]["time"]))):
         return False
+    if "km" in r and abs(r["km"] - km) > 0.018:  # A band has a km only if its sensor has walked 15 m at most.
+        return False
     measured = holds(r["band"], value) and r["value"] is None if "band" in r else r["value"] == value and abs(r["km"] - km) < 0.003
     return measured and (kind, subregion) == (q.kind, r["subregion"])
 
@@ -95,8 +97,8 @@ def sensors(rec: Record, e: Json, q: Query, a: Json, owed: dict[int, tuple[int, 
 
 
 def level(p: Json) -> float:
-    blind = not p["census"]["reporting"] or p["census"]["silent"] > p["census"]["reporting"]
-    return float(max([x for x in (p["mean"], p["silent_mean"] if blind or p.get("silent_boil") else None) if x is not None], default=-INF))
+    blind = not p["census"]["reporting"] or p["census"]["silent"] + p["census"].get("unlocated", 0) > p["census"]["reporting"]
+    return float(max([x for x in (p["mean"], p["silent_mean"] if blind or p.get("place_unknown") else None) if x is not None], default=-INF))
 
 
 def places(rec: Record, e: Json, q: Query, a: Json, owed: dict[int, tuple[int, bool]]) -> None:
@@ -104,7 +106,7 @@ def places(rec: Record, e: Json, q: Query, a: Json, owed: dict[int, tuple[int, b
     rec.must("P262", "worst first", a["places"] and a["places"] == sorted(a["places"], key=lambda p: -level(p)), here)
     for part in a["subregions"] if "top" not in q.p else ():
         n = part["subregion"]
-        own = [p for p in a["places"] if p["subregion"] == n]
+        own = [p for p in a["places"] if p["subregion"] == n and not p.get("place_unknown")]
         whole = abs(sum(p["km"]["to"] - p["km"]["from"] for p in own) - rec.length) < 0.002 and all(p["label"] == part["label"] for p in own)
         rec.must("P262", "places cover their subregion, with its label", whole, lambda: here(own))
         if a["label"] == "complete" and not q.subregions and ms(a["to"]) <= ms(a["watermark"]) and not a["census"]["revoked"]:

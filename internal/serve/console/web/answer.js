@@ -77,7 +77,8 @@ const exact = (time) => time.slice(0, -1).replace('T', ' ');
 /** @type {Record<string, Column<Gap | Pending | Reading>>} */
 const place = {
   Subregion: { text: (e) => String(e.subregion), order: (e) => e.subregion },
-  km: { text: (e) => e.km?.toFixed(3) ?? 'unknown', order: (e) => e.km ?? -1 },
+  // A missing reading has no position. Its km is only where its sensor was last located, which may be far away.
+  km: { text: (e) => (e.km === undefined ? 'unknown' : 'cause' in e || 'band' in e ? `unknown; last at ${e.km.toFixed(3)}` : e.km.toFixed(3)), order: (e) => e.km ?? -1 },
   Sensor: { text: (e) => String(e.sensor), order: (e) => e.sensor, cell: (e) => followButton(e.sensor) },
 };
 

@@ -33,10 +33,12 @@ export function cellsOf(overview, isHighPressure) {
   const scale = (Date.parse(overview.to) - from) / Math.max(1, Date.parse(overview.watermark) - from);
   return overview.subregions.map((s) => {
     const alarming = s.readings + s.pending + s.banded_gaps - s.recovered;
-    // A silent slot is no calm one, so it does not thin the share.
     const heard = s.expected - s.silent;
-    const share = heard ? Math.min(1, alarming / (heard * scale)) : 0;
     const dark = s.label === 'unavailable' || s.silent > heard || (s.retired > 0 && heard === 0);
+    // A silent slot is no calm one, so it does not thin the share. But the few readings that come from a dark subregion
+    // may have got out only because they are alarming. There the bar is the least that the share can be.
+    const among = dark ? s.expected : heard;
+    const share = among ? Math.min(1, alarming / (among * scale)) : 0;
     return {
       subregion: s.subregion, label: s.label, reason: s.reason ?? '', alarming, share, silent: s.silent, missing: s.expected - s.delivered,
       highest: isHighPressure ? s.highest : null,

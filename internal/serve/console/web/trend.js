@@ -14,6 +14,7 @@ const height = 170;
 function riseText({ subregions: [{ rate, steps }], query }) {
   if (!rate) return 'There are too few readings for a rate at the end.';
   const doubt = steps.some((s) => s.to > rate.from && s.label === 'unavailable') ? ', but readings may be missing' : '';
+  if (doubt && ['steady', 'falling'].includes(rate.direction)) return 'Readings may be missing at the end, so the rate is unknown.';
   return `The mean was ${rateText(rate, query.unit)}${doubt}.`;
 }
 

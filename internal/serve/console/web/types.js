@@ -27,11 +27,11 @@
 /** @typedef {{kind: string, unit: string, km?: string, sensors?: string}} Question */
 /** @typedef {{direction: 'rising' | 'falling' | 'steady' | 'unclear', per_minute: number, margin: number, from: string, to: string}} Rate */
 /** @typedef {{from: string, to: string, label: Label, reason?: string, count: number, lowest: number | null, mean: number | null, highest: number | null}} Step */
-/** @typedef {{reporting: number, over: number, silent: number, retired: number, revoked: number}} Census */
+/** @typedef {{reporting: number, over: number, silent: number, retired: number, revoked: number, unlocated?: number}} Census */
 /** @typedef {{sensor: number, subregion: number, time: string | null, value: number | null, band?: Band, km?: number}} LastReading */
 /**
  * @typedef {{km: {from: number, to: number}, subregion: number, stretches?: string[], label: Label, census: Census,
- *   mean: number | null, silent_mean: number | null, silent_boil?: boolean, direction: Rate['direction'], rate?: Rate}} Place
+ *   mean: number | null, silent_mean: number | null, silent_time?: string, place_unknown?: boolean, direction: Rate['direction'], rate?: Rate}} Place
  */
 /**
  * @typedef {{label: Label, query: Question, limits: Limits, census: Census, subregions: (Part & {census: Census})[],

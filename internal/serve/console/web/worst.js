@@ -19,10 +19,11 @@ function marked({ limits: { low, high } }, value, text) {
 }
 
 /** @param {{census: Census}} place */
-const isBlind = ({ census }) => census.reporting === 0 || census.silent > census.reporting;
+const isBlind = ({ census }) => census.reporting === 0 || census.silent + (census.unlocated ?? 0) > census.reporting;
 
 /** @param {Latest} latest @param {Place} place */
-function placeButton({ query }, { km, subregion }) {
+function placeButton({ query }, { km, subregion, place_unknown: unknown }) {
+  if (unknown) return html('button', { class: 'plain', 'aria-label': `Place unknown: show subregion ${subregion}`, onclick: () => askAbout([subregion], { kind: query.kind }) }, 'place unknown');
   const text = `${km.from.toFixed(3)}–${km.to.toFixed(3)}`;
   const onclick = () => askAbout([subregion], { kind: query.kind, above: '', km: `${km.from}-${km.to}` });
   return html('button', { class: 'plain', 'aria-label': `Show the readings at km ${text}`, onclick }, text);
@@ -30,11 +31,12 @@ function placeButton({ query }, { km, subregion }) {
 
 /** @param {Latest} latest @param {Place} place */
 function meanOf(latest, place) {
-  const { mean, silent_mean: last, census } = place;
+  const { mean, silent_mean: last, silent_time: time, census } = place;
   const shown = mean !== null && marked(latest, mean, measure(mean, latest.query.unit));
-  if (!isBlind(place) && !place.silent_boil) return shown;
-  const silent = census.silent ? `${number(census.silent)} silent${last === null ? '' : `, last at ${last.toFixed(1)}`}` : 'no sensor heard';
-  return [shown, ` ? ${silent}`];
+  if (place.place_unknown ? last === null : !isBlind(place)) return shown;
+  const unheard = census.silent + (census.unlocated ?? 0);
+  const known = last === null ? [] : [', last at ', marked(latest, last, last.toFixed(1)), ...(time ? [', ', age(time), ' ago'] : [])];
+  return [shown, ` ? ${unheard ? `${number(unheard)} ${census.unlocated ? 'silent or unlocated' : 'silent'}` : 'no sensor heard'}`, ...known];
 }
 
 /** @param {Latest} latest */
@@ -65,7 +67,7 @@ function sensorTable(latest) {
   return html('div', { id: 'worst-sensors' },
     table(latest.sensors, {
       Sensor: (r) => followButton(r.sensor, r.subregion),
-      km: (r) => r.km?.toFixed(3),
+      km: (r) => r.km?.toFixed(3) ?? `unknown, in subregion ${r.subregion}`,
       Value: (r) => valueOf(latest, r),
       Age: (r) => r.time && age(r.time),
     }),
