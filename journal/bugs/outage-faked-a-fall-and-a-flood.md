@@ -11,6 +11,6 @@ Leaving bands out of all rates was not taken: an attacker who drops the high rea
 **A danger's km stayed the whole subregion after the repair.** They are the hull of all its standing rules, and only the gravest are renewed. So a warning that bands had raised kept its width for good. A rule that was raised without places is now renewed once, when its window has them all.
 Leaving such a rule's km out of the hull was not taken, since it may be about another place than the gravest.
 
-**What is left.** After a repair, the outage's last minutes can ask once more, without places. The alarm has the whole subregion's km until that is acknowledged.
+**What is left.** After a repair, the outage's last minutes can ask once more, without places. The alarm has the whole subregion's km until that is acknowledged. So it went in this story on real processes: km 3.001 to 3.499 four minutes after the repair, and 3.196 to 3.269 once it was answered.
 
 **Tests.** `TestBandsOfSensorsThatHaveWalkedOutOfABoilAreNoFall`, `TestAnUnavailablePlaceIsNotCalledFalling`, `TestADangersKMNarrowOnceItsReadingsHavePlaces`, and in a browser `TestConsoleClaimsNoPlaceShareOrFallInAnOutage`.
