@@ -47,17 +47,25 @@ type Control struct {
 	board           *switchboard
 	// inboxes has one for each peer that is a storage node, and does not change.
 	inboxes map[message.Addr]*inbox
-	rush    rush
-	disk    *pebbledisk.Disk
-	timer   *bell.Timer[roster.Time]
-	lag     *lagMeter
-	makeWay func()
+	// fresh and backlog take the messages that wait for the node's lock, so that no reader of a link has to.
+	fresh, backlog crew
+	stopped        <-chan struct{}
+	disk           *pebbledisk.Disk
+	timer          *bell.Timer[roster.Time]
+	lag            *lagMeter
+	makeWay        func()
 	// released counts the queries that have their replies, and wait for a core.
 	released atomic.Int64
 }
 
-// enoughReleased keeps the cores busy while a burst of probes is on its way.
-const enoughReleased = 96
+const (
+	// enoughReleased keeps the cores busy while a burst of probes is on its way.
+	enoughReleased = 96
+	// mostFetches at once keep the lock busy, if each has a core to check its reply.
+	mostFetches = 12
+	// Once datagrams have been waiting for crowdedAfter, the nodes' own goroutines decode and check them.
+	crowdedAfter = 10 * time.Millisecond
+)
 
 // OpenControl opens the store and reads it. The caller then calls API and Start.
 func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) {
@@ -74,8 +82,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	d.inboxes = map[message.Addr]*inbox{}
 	for _, peer := range d.peers() {
 		if peer.Role == message.Storage {
-			d.inboxes[peer] = newInbox(func(frame []byte) { d.handle(peer, frame) }, d.followUp)
-			d.inboxes[peer].rush = &d.rush
+			d.inboxes[peer] = newInbox(func(frame []byte) { d.handle(peer, frame) }, d.passOn, d.crowded)
 		}
 	}
 	d.links, err = o.Links(transport.Handler{Accept: d.acceptOnceStarted, Up: d.up, Receive: d.receive, Drained: d.drained, Down: d.down,
@@ -89,10 +96,13 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	}
 	local.SealOldAddress(d.disk, o.Authority.SealWebhook, d.disk.Purge)
 	threads := newThreads(o.Sharing)
+	fetches := min(runtime.GOMAXPROCS(0), mostFetches)
+	d.fresh, d.backlog, d.stopped = newCrew(ctx, 1, d.takeFresh), newCrew(ctx, fetches, d.takeBacklog), ctx.Done()
 	d.lag, err = newLagMeter(ctx, func() {
 		<-d.opened
 		threads.review()
-		d.followUp()
+		d.takeReplies() // which sets the timer, should the revisions have moved it
+		d.passOn()
 	}, d.links.Behind)
 	if err != nil {
 		return nil, err
@@ -101,9 +111,9 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	d.node, err = control.Open(d.now(), control.Options{
 		Plan: o.Plan, Index: o.Index, Authority: o.Authority, Public: o.Public, Revisions: o.Revisions,
 		Incarnation: newIncarnation(), Disk: d.disk, Origin: d.disk.Origin(), Out: d.board, Log: o.Log,
-		Wall: d.now, Monotonic: steadyNow, Grace: d.grace, Behind: d.behind, Swamped: d.swamped, Reopen: func() { go d.reopen() },
+		Wall: d.now, Monotonic: steadyNow, Grace: d.grace, Behind: d.links.Behind, Swamped: d.swamped, Reopen: func() { go d.reopen() },
 		OtherRelease: d.links.OtherRelease, MachineOf: o.MachineOf,
-		Go: d.setAside, Unwritten: d.disk.Queued, FirstFetches: min(runtime.GOMAXPROCS(0), mostFetches),
+		Go: d.setAside, Unwritten: d.disk.Queued, FirstFetches: fetches,
 	})
 	if err != nil && copied {
 		d.disk.Damaged(err)
@@ -220,9 +230,11 @@ func (d *Control) followUp() {
 	d.setTimer()
 }
 
-// setTimer keeps the heartbeat of an overloaded process on time, or its peers would take it for dead.
-func (d *Control) setTimer() {
-	if d.timer.Set(d.node.Due()); d.lag.overload() > 1 {
+func (d *Control) setTimer() { d.setTimerTo(d.node.Due()) }
+
+// setTimerTo keeps the heartbeat of an overloaded process on time, or its peers would take it for dead.
+func (d *Control) setTimerTo(due roster.Time) {
+	if d.timer.Set(due); d.lag.overload() > 1 {
 		d.timer.Hurry()
 		d.board.timer.Hurry()
 	}
@@ -231,22 +243,71 @@ func (d *Control) setTimer() {
 // fewLines are sent to in less time than it takes to wake a thread. A batch goes to so many.
 const fewLines = 3
 
-// drained is followUp for the goroutine that reads every node's replies. Sending a
-// probe takes longer than reading its reply, so it leaves a burst of them to another.
+// drained follows each run of packets or frames that a link's reader has handled. It never waits for the node's lock.
 func (d *Control) drained() {
+	if fresh, _ := d.node.Waiting(); fresh {
+		d.takeReplies()
+	}
+	d.wakeCrews()
 	heard := d.board.takeHeard()
+	d.sendBurst()
+	flush(heard)
+}
+
+// takeReplies does nothing unless the node's lock is free.
+func (d *Control) takeReplies() {
+	if due, ok := d.node.TakeReplies(d.now()); ok {
+		d.setTimerTo(due)
+	}
+}
+
+// sendBurst leaves many lines to another goroutine, since sending a probe takes longer than reading its reply.
+func (d *Control) sendBurst() {
 	if sending := d.board.takeSending(); len(sending) > fewLines {
 		go flush(sending)
 	} else {
 		flush(sending)
 	}
-	flush(heard)
-	d.setTimer()
 }
 
-func (d *Control) grace() time.Duration { return d.lag.grace(d.behind()) }
+// passOn follows a frame that a node's own goroutine has handled.
+func (d *Control) passOn() {
+	d.wakeCrews()
+	flush(d.board.takeSending())
+}
 
-func (d *Control) behind() time.Duration { return max(d.links.Behind(), d.rush.behind(steadyNow())) }
+func (d *Control) wakeCrews() {
+	fresh, backlog := d.node.Waiting()
+	if fresh {
+		d.fresh.wake()
+	}
+	if backlog {
+		d.backlog.wake()
+	}
+}
+
+func (d *Control) takeFresh() (found bool) {
+	if found = d.node.TakeFresh(d.now()); found {
+		d.followUp()
+	}
+	return found
+}
+
+// takeBacklog lets the links be read between its turns, however few the cores.
+func (d *Control) takeBacklog() (found bool) {
+	if found = d.node.TakeBacklog(d.now()); found {
+		d.followUp()
+		d.wakeCrews()
+		d.makeWay()
+	}
+	return found
+}
+
+func (d *Control) crowded() bool {
+	return d.links.Behind() >= crowdedAfter && runtime.GOMAXPROCS(0) > 2
+}
+
+func (d *Control) grace() time.Duration { return d.lag.grace(d.links.Behind()) }
 
 func (d *Control) swamped() bool { return d.released.Load() > enoughReleased }
 
@@ -258,7 +319,6 @@ func (d *Control) countReleased(change int) {
 
 func (d *Control) tick() {
 	d.node.Tick(d.now())
-	d.rush.on.Store(!d.node.Ready())
 	d.followUp()
 }
 
@@ -284,15 +344,28 @@ func (d *Control) up(c *transport.Conn) {
 
 func (d *Control) receive(c *transport.Conn, data []byte) {
 	if in := d.inboxes[c.Peer]; in == nil {
+		d.awaitRoom(c.Peer)
 		d.handle(c.Peer, data)
-	} else if !in.full() {
+	} else if !in.full() && !d.node.Full(c.Peer) {
 		in.put(d.board.lines[c.Peer].receive(data))
+	}
+}
+
+// awaitRoom holds up a control process's link, which has a reader of its own.
+func (d *Control) awaitRoom(peer message.Addr) {
+	for d.node.Full(peer) {
+		d.wakeCrews()
+		select {
+		case <-d.stopped:
+			return
+		case <-time.After(time.Millisecond):
+		}
 	}
 }
 
 func (d *Control) handle(from message.Addr, frame []byte) {
 	if m, err := message.DecodeFrom(from.Role, frame); err == nil {
-		d.node.Receive(d.now(), from, m)
+		d.node.Arrive(d.now(), from, m, len(frame))
 	} else {
 		d.process.Log.Debug("bad message", "from", from.String(), "error", err)
 	}

@@ -3,7 +3,6 @@ package daemon
 import (
 	"bytes"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/levee/internal/platform/bell"
@@ -20,8 +19,6 @@ const (
 	framesPerSecond, bytesPerFrame = 2000, 16 << 10
 	// An inbox is full at inboxRoom bytes, of which each frame takes frameRoom more than its own.
 	inboxRoom, frameRoom = 1 << 20, 64
-	// mostFetches at once keep the lock busy, if each has a core to check its reply.
-	mostFetches = 12
 )
 
 // inbox passes on one storage node's frames, in order and without loss. One packet can complete megabytes of
@@ -31,7 +28,8 @@ type inbox struct {
 	// followUp comes after each call of handle on the node's own goroutine.
 	followUp func()
 	now      func() steady.Time
-	rush     *rush
+	// crowded reports whether the goroutine that reads all nodes has more to do than it can, and there are cores to help it.
+	crowded func() bool
 
 	// handling is held from before a frame is taken out until it has been handled.
 	handling sync.Mutex
@@ -49,42 +47,8 @@ type waitingFrame struct {
 	cost  int
 }
 
-// rush is shared by a process's inboxes.
-type rush struct {
-	// on is set while the process catches up after its start. Its lock is then seldom free,
-	// and no fetch would be read for as long as the goroutine that reads all nodes waited for that.
-	on atomic.Bool
-
-	mu sync.Mutex
-	// long counts the long frames that are being handled. They have been over mostFetches since piledAt.
-	long    int
-	piledAt steady.Time
-}
-
-func (r *rush) count(now steady.Time, change int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.long <= mostFetches {
-		r.piledAt = now
-	}
-	r.long += change
-}
-
-// behind returns for how long replies to fetches have been piling up. In a rush the sockets do not show that.
-func (r *rush) behind(now steady.Time) time.Duration {
-	if !r.on.Load() {
-		return 0
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.long <= mostFetches {
-		return 0
-	}
-	return now.Sub(r.piledAt)
-}
-
-func newInbox(handle func(frame []byte), followUp func()) *inbox {
-	return &inbox{rush: new(rush), handle: handle, followUp: followUp, now: steadyNow, pace: catchup.Ration{PerSecond: framesPerSecond, Saved: time.Second}}
+func newInbox(handle func(frame []byte), followUp func(), crowded func() bool) *inbox {
+	return &inbox{crowded: crowded, handle: handle, followUp: followUp, now: steadyNow, pace: catchup.Ration{PerSecond: framesPerSecond, Saved: time.Second}}
 }
 
 // full reports whether the node's packets must go unread. They are then not acknowledged, so it sends them again.
@@ -112,7 +76,7 @@ func (in *inbox) queue(frames [][]byte) bool {
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if !in.working && !in.rush.on.Load() && len(frames) <= lightFrames && size <= lightBytes && in.pace.Take(in.now(), len(frames)-1) {
+	if !in.working && !in.crowded() && len(frames) <= lightFrames && size <= lightBytes && in.pace.Take(in.now(), len(frames)-1) {
 		return false
 	}
 	for i, frame := range frames {
@@ -134,10 +98,7 @@ func (in *inbox) work() {
 		in.handling.Lock()
 		frame, taken, more := in.take()
 		if taken {
-			long := min(len(frame)/bytesPerFrame, 1)
-			in.rush.count(in.now(), long)
 			in.handle(frame)
-			in.rush.count(in.now(), -long)
 			in.followUp()
 		}
 		in.handling.Unlock()

@@ -13,7 +13,7 @@ import (
 
 // bubbleInbox reads the clock of the synctest bubble that it is made in.
 func bubbleInbox(handle func([]byte)) *inbox {
-	in, began := newInbox(handle, func() {}), time.Now()
+	in, began := newInbox(handle, func() {}, func() bool { return false }), time.Now()
 	in.now = func() steady.Time { return steady.Start.Add(time.Hour + time.Since(began)) }
 	return in
 }
@@ -94,30 +94,16 @@ func TestNoFrameOutlivesItsSession(t *testing.T) {
 	})
 }
 
-func TestInARushTheReaderWaitsForNoFrameAndAPileOfRepliesShows(t *testing.T) {
-	var shared rush
-	shared.on.Store(true)
-	begun, lock, done := make(chan struct{}), make(chan struct{}), make(chan struct{})
-	put := func(size int) (behind bool) {
-		in := newInbox(func([]byte) { begun <- struct{}{}; <-lock }, func() { done <- struct{}{} })
-		in.rush = &shared
-		in.put([][]byte{make([]byte, size)})
+func TestACrowdedReaderLeavesEvenShortFramesToTheirNodes(t *testing.T) {
+	begun, held, done := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	const nodes = 3
+	for range nodes {
+		in := newInbox(func([]byte) { begun <- struct{}{}; <-held }, func() { done <- struct{}{} }, func() bool { return true })
+		in.put([][]byte{{1}}) // it would wait here if it handled the frame itself
 		<-begun
-		return shared.behind(steadyNow().Add(time.Second)) >= time.Second
 	}
-	for range mostFetches {
-		if put(10) || put(bytesPerFrame) {
-			t.Error("it is behind with no more replies than it has turns")
-		}
-	}
-	if !put(bytesPerFrame) {
-		t.Error("the pile does not show")
-	}
-	close(lock)
-	for range 2*mostFetches + 1 {
+	close(held)
+	for range nodes {
 		<-done
-	}
-	if shared.behind(steadyNow()) != 0 {
-		t.Error("it is still behind")
 	}
 }

@@ -38,7 +38,7 @@ type lagMeter struct {
 	samples chan time.Duration
 }
 
-// newLagMeter measures until ctx ends. handle stands for what a reply must wait for once it is read.
+// newLagMeter measures until ctx ends. It calls handle at each ring. That must not wait for a lock, which is no shortage of CPU.
 // behind returns for how long datagrams have been waiting without a break.
 func newLagMeter(ctx context.Context, handle func(), behind func() time.Duration) (*lagMeter, error) {
 	m := &lagMeter{origin: time.Now(), samples: make(chan time.Duration, 1)}

@@ -79,14 +79,22 @@ func (l *Lock) now() steady.Time {
 
 // Lock begins a turn.
 func (l *Lock) Lock() {
-	if l.mu.TryLock() {
-		l.cause, l.since = Other, l.now()
+	if l.TryLock() {
 		return
 	}
 	asked := l.now()
 	l.mu.Lock()
 	l.cause, l.since = Other, l.now()
 	l.Times.Waited.add(l.since.Sub(asked))
+}
+
+// TryLock begins a turn if the lock is free, and reports whether it was.
+func (l *Lock) TryLock() bool {
+	if !l.mu.TryLock() {
+		return false
+	}
+	l.cause, l.since = Other, l.now()
+	return true
 }
 
 // For says what the turn is for.

@@ -46,17 +46,18 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 
 	n.links = links{plan: plan, out: n.Out, clock: &n.clock, layout: &n.layout, catalog: n.history.Catalog(), probes: &n.probes, auditor: n.auditor,
 		intake: &n.intake, follower: &n.follower, assessor: &n.assessor, stranding: &n.stranding,
-		deadline: paths.Deadline{Length: plan.Deadline, Grace: n.Grace}}
+		deadline: paths.Deadline{Length: plan.Deadline, Grace: n.grace}}
 	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.links.deadline, nodes: n.layout.nodes, pace: pacer{swamped: n.Swamped}}
 	n.follower = follower{out: n.Out, unwritten: n.unwritten, clock: &n.clock, deadline: &n.links.deadline}
-	n.peers = peers{out: n.Out, clock: &n.clock, layout: &n.layout, probes: &n.probes, links: &n.links, startup: &n.startup, watched: n.watcher.Watched, me: *newPeer(plan, n.Index)}
+	n.peers = peers{out: n.Out, clock: &n.clock, layout: &n.layout, probes: &n.probes, links: &n.links, startup: &n.startup, watched: n.watcher.Watched, unread: n.unread, me: *newPeer(plan, n.Index)}
 	for _, index := range plan.PeersOf(n.Index) {
 		n.peers.all = append(n.peers.all, newPeer(plan, index))
 	}
 	n.reopening = reopening{plan: plan, index: n.Index, clock: &n.clock, peers: &n.peers, startup: &n.startup, gossip: n.gossip,
 		keptDisk: slices.ContainsFunc(n.layout.subregions, n.hadRead),
 		newcomer: !plan.Origin().HasControl(n.Index) && !n.hadRead(n.layout.subregions[0])}
-	n.replicator = replicator{out: n.Out, clock: &n.clock, layout: &n.layout}
+	n.replicator = replicator{out: n.Out}
+	n.forwarder = forwarder{out: n.Out, public: n.public, layout: &n.layout, peers: &n.peers}
 	n.sharer = sharer{pinner: &n.pinner, peers: &n.peers, out: n.Out, clock: &n.clock, layout: &n.layout, intake: &n.intake, reader: &n.reader, office: n.office, replicator: &n.replicator}
 	n.intake = intake{plan: plan, public: n.public, clock: &n.clock, peers: &n.peers, replicator: &n.replicator, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: n.auditor, follower: &n.follower,
 		assessor: &n.assessor, history: n.history, pinner: &n.pinner}

@@ -97,9 +97,14 @@ func (t *timekeeping) MayOutdate(dated roster.Time) bool {
 	return t.MayDate(t.aheadSeen)
 }
 
-// lock takes the lock and moves the clock on. After a jump it asks every node for the time.
+// lock takes the lock and moves the clock on.
 func (n *Node) lock(wall roster.Time) {
 	n.mu.Lock()
+	n.readClock(wall)
+}
+
+// readClock begins a turn at the lock. After a jump it asks every node for the time.
+func (n *Node) readClock(wall roster.Time) {
 	if n.Wall != nil {
 		// Callers get the lock in any order, and may wait long for it. Neither is a step of the clock.
 		wall = n.Wall()

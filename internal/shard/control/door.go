@@ -1,12 +1,12 @@
 package control
 
 import (
+	"sync"
 	"time"
 
 	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
-	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
 
@@ -19,51 +19,61 @@ const (
 	wordsPerSecond = 500
 )
 
-// door rations what one storage node sends to this process itself.
-type door struct{ vain, words catchup.Ration }
+// door rations what one storage node sends to this process itself. It is safe for concurrent use.
+type door struct {
+	mu          sync.Mutex
+	vain, words catchup.Ration
+}
 
 func newDoor() door {
 	return door{vain: catchup.Ration{PerSecond: vainPerSecond, Saved: steady.Stall}, words: catchup.Ration{PerSecond: wordsPerSecond, Saved: steady.Stall}}
 }
 
-// admit returns what may be taken of a message that has come straight from a node, or nil. It checks no signature.
+func (d *door) take(ration *catchup.Ration, now steady.Time, count int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return ration.Take(now, count)
+}
+
+// brought gives a node back what the door took for a batch that has turned out to be new.
+func (d *door) brought() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.vain.Refund(1)
+}
+
+// admit returns what may be taken of a message that has come straight from a node, or nil. It checks no signature, and needs no lock.
 // Whatever it refuses stays unread, so the node's claim to it stands and is fetched again.
-func (n *Node) admit(now roster.Time, node *storageNode, m *message.Message) *message.Message {
+func (node *storageNode) admit(now steady.Time, m *message.Message) *message.Message {
 	if m.Batches != nil {
 		m = &message.Message{Batches: m.Batches.WithinPortion()}
 	}
 	word := m.Horizon != nil || m.Vitals != nil || m.Errand != nil || m.Stored != nil && m.Stored.Log.Office || m.Revisions != nil && len(m.Revisions.Revisions) > 0
-	switch {
+	switch door := &node.door; {
 	case !m.Bounded():
 		return nil
-	case !word && m.Push == nil && m.Batches == nil:
-		return m
-	}
-	n.lock(now)
-	defer n.mu.Unlock()
-	at, door := n.clock.Steady(), &node.door
-	switch {
-	case word && door.words.Take(at, 1):
-		return m
-	case m.Push != nil && m.Push.Log.Subregion == node.addr.Index && door.vain.Take(at, 1):
-		return m
-	case m.Batches == nil:
+	case word && !door.take(&door.words, now, 1):
 		return nil
-	}
-	if source, _ := node.source(m.Batches.Fetch.Log); source == nil || !source.Asked(m.Batches) {
-		if m.Batches.Horizon != nil && door.words.Take(at, 1) {
-			return &message.Message{Horizon: m.Batches.Horizon}
-		}
+	case m.Push != nil && (m.Push.Log.Subregion != node.addr.Index || !door.take(&door.vain, now, 1)):
 		return nil
-	}
-	if !door.vain.Take(at, len(m.Batches.Batches)) {
-		return &message.Message{Batches: catchup.Decline(m.Batches.Fetch, message.NotYet)}
 	}
 	return m
 }
 
-// brought gives a node back what the door took for a batch that has turned out to be new.
-func (d *door) brought() { d.vain.Refund(1) }
+// admitFetched is the rest of admit for a reply to a fetch, and needs the lock.
+func (node *storageNode) admitFetched(now steady.Time, reply *message.Batches) *message.Message {
+	door := &node.door
+	if source, _ := node.source(reply.Fetch.Log); source == nil || !source.Asked(reply) {
+		if reply.Horizon != nil && door.take(&door.words, now, 1) {
+			return &message.Message{Horizon: reply.Horizon}
+		}
+		return nil
+	}
+	if !door.take(&door.vain, now, len(reply.Batches)) {
+		reply = catchup.Decline(reply.Fetch, message.NotYet)
+	}
+	return &message.Message{Batches: reply}
+}
 
 // A node may have so many carried digests checked, which is more than an honest one sends.
 const carriedPerSecond, carriedSaved = 128, 10 * time.Second

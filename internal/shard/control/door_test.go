@@ -32,14 +32,17 @@ func TestOnlyBatchesThatWereAskedForReachTheSignatures(t *testing.T) {
 	r := newRig(t)
 	first := r.child(root)
 	reply := &message.Batches{Fetch: message.Fetch{Log: first.Log}, Batches: slices.Repeat([]*signedlog.Batch{first}, 30_000)}
-	if r.admit(r.now(), r.primary, &message.Message{Batches: reply}) != nil || r.admit(r.now(), r.layout.node(1), &message.Message{Push: first}) != nil {
+	admitReply := func() *message.Message {
+		return r.primary.admitFetched(r.unlockedSteady(r.now()), r.primary.admit(r.steady(), &message.Message{Batches: reply}).Batches)
+	}
+	if admitReply() != nil || r.layout.node(1).admit(r.steady(), &message.Message{Push: first}) != nil {
 		t.Error("it lets in a reply to no fetch, or a backup's push")
 	}
 	r.intake.catchUp(r.claims(0, first))
 	reply.Fetch = *r.sent[len(r.sent)-1].Fetch
 	checked := 0
 	for range 100 {
-		checked += len(r.admit(r.now(), r.primary, &message.Message{Batches: reply}).Batches.Batches)
+		checked += len(admitReply().Batches.Batches)
 	}
 	if checked == 0 || checked > 12*vainPerSecond {
 		t.Errorf("it would check %d signatures at once", checked)

@@ -80,17 +80,21 @@ func bearer(leader *peer) message.Role {
 }
 
 // takePush takes a primary's new batch, which has come through its leader unless that is nil.
-func (in *intake) takePush(leader *peer, node *storageNode, b *signedlog.Batch) {
+// One that has been forwarded is on its way to the backups, so the ration is charged for it and cannot refuse it.
+func (in *intake) takePush(leader *peer, node *storageNode, b *signedlog.Batch, forwarded bool) signedlog.Outcome {
 	source, h := node.source(b.Log)
 	if source == nil || b.Log.Office || h != h.sub.holders[0] {
-		return
+		return signedlog.Refused
 	}
 	if leader == nil && !in.peers.knownToBePoor() { // a poor process's backlog is no reason for a new chain
 		in.replicator.clearWay(h.sub, b)
 	}
-	outcome := signedlog.Orphan
+	outcome, from := signedlog.Orphan, bearer(leader)
+	if forwarded {
+		from = message.Control
+	}
 	if in.mayShow(leader, node) {
-		outcome = source.Add(in.clock.Steady(), bearer(leader), b)
+		outcome = source.Add(in.clock.Steady(), from, b)
 	}
 	switch {
 	case outcome == signedlog.Orphan:
@@ -100,12 +104,15 @@ func (in *intake) takePush(leader *peer, node *storageNode, b *signedlog.Batch) 
 		if leader == nil {
 			node.door.brought()
 		}
-		in.passOn(leader, h, b)
+		if !forwarded {
+			in.passOn(leader, h, b)
+		}
 		in.enter(h, b, outcome, true)
 		in.grown(h.sub)
-	case outcome == signedlog.Known && (leader == nil || node.leader != nil) && h.sub.repeats.Take(in.clock.Steady(), catchup.Cost(b)):
+	case outcome == signedlog.Known && !forwarded && (leader == nil || node.leader != nil) && h.sub.repeats.Take(in.clock.Steady(), catchup.Cost(b)):
 		in.passOn(leader, h, b) // the node has a new leader, and the last one may not have done so
 	}
+	return outcome
 }
 
 func (in *intake) passOn(leader *peer, h *holder, b *signedlog.Batch) {

@@ -46,7 +46,8 @@ type subregion struct {
 	alarms   *alarm.Log
 	view     *view.Subregion
 
-	waking waking
+	waking  waking
+	passage passage
 }
 
 // servedPerSecond is the bytes that one storage node may fetch.
@@ -65,6 +66,7 @@ func newLayout(plan *roster.Plan, control int, start signedlog.Incarnation) layo
 		for i := range node.passed {
 			node.passed[i] = catchup.Ration{PerSecond: catchup.WriteRation(plan, index).PerSecond, Saved: steady.Patience}
 		}
+		node.publishRoute()
 		l.nodes = append(l.nodes, node)
 	}
 	return l
@@ -108,6 +110,18 @@ func (l *layout) find(addr message.Addr) *storageNode {
 }
 
 func (l *layout) subregion(s int) *subregion { return l.subregions[s-l.followed.First] }
+
+// holds reports whether the process has a batch, hash and all. That may be nil.
+func (l *layout) holds(b *signedlog.Batch) bool {
+	if b == nil || !l.followed.Contains(b.Log.Subregion) {
+		return false
+	}
+	archive := l.subregion(b.Log.Subregion).data
+	if b.Log.Office {
+		archive = l.subregion(b.Log.Subregion).office
+	}
+	return !archive.Expired(b.Head) && archive.Has(b.Head)
+}
 
 func (l *layout) ownedSubregions() []*subregion {
 	return l.subregions[l.owned.First-l.followed.First:][:l.owned.Len()]

@@ -213,6 +213,7 @@ func (l *links) reroute(node *storageNode, leader *peer) {
 		node.formerGrace = node.leader.last.Grace
 	}
 	node.leader, node.routedAt, node.answering = leader, l.clock.Steady(), false
+	node.publishRoute()
 	node.forgetFetches()
 	if leader == nil && node.disconnected {
 		l.markDown(node)

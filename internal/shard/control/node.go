@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/levee/internal/alarm/danger"
@@ -55,9 +56,9 @@ type Options struct {
 	// clock, and Grace says how much of a reply's lateness may be this process's own doing.
 	Wall  func() roster.Time
 	Grace func() time.Duration
-	// Behind returns for how long the process has not kept up with what storage sends it, and may be nil.
+	// Behind returns for how long the host has not kept up with its links, and may be nil.
 	Behind func() time.Duration
-	// FirstFetches is how many long fetches may go at once until it has caught up, if that is more than usual.
+	// FirstFetches is how many long fetches may go at once until it has caught up, if that is more than usual. So many replies are checked side by side.
 	FirstFetches int
 	// Monotonic reads the machine's monotonic clock, and may be nil.
 	Monotonic func() steady.Time
@@ -89,6 +90,11 @@ type Node struct {
 	public *keys.Public
 	ledger *ledger.Ledger
 	layout layout
+
+	// These need no lock. Only one letter of the backlog waits for the lock at a time, and holds backlogTurn meanwhile.
+	mail        *mail
+	forwarder   forwarder
+	backlogTurn sync.Mutex
 
 	mu         budget.Lock
 	clock      timekeeping
@@ -147,7 +153,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	if o.OtherRelease == nil {
 		o.OtherRelease = func(message.Addr) string { return "" }
 	}
-	n := &Node{Options: o, layout: newLayout(plan, o.Index, o.Incarnation)}
+	n := &Node{Options: o, mail: newMail(), layout: newLayout(plan, o.Index, o.Incarnation)}
 	n.mu.Clock = o.Monotonic
 	owned, followed, named := n.layout.owned, n.layout.followed, plan.FirstOwned(o.Index)
 	office.MarkNew(o.Disk, o.Revisions)

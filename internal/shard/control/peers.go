@@ -54,6 +54,8 @@ type peer struct {
 	said, last message.Leading
 	way        paths.Way
 	cadence    paths.Cadence
+	// spared is spares(), for the forwarder.
+	spared atomic.Bool
 	// sources are its claims to hold logs.
 	sources map[signedlog.Log]*catchup.Source
 }
@@ -69,6 +71,8 @@ type peers struct {
 	comparer *comparer
 	// watched is the watcher's Watched.
 	watched func() time.Duration
+	// unread returns for how long messages have been waiting for the lock.
+	unread func() time.Duration
 
 	// all is in order of index, and me is this process as they see it.
 	all    []*peer
@@ -231,7 +235,7 @@ func (ps *peers) tick() {
 	if now < ps.due() {
 		return
 	}
-	if now.Sub(ps.tellAt) > tellEvery {
+	if now.Sub(ps.tellAt) > tellEvery || ps.unread() > tellEvery {
 		ps.listenUntil = now.Add(tellEvery / 2) // it was held up, so their words may be waiting to be read
 	}
 	for _, p := range ps.all {
@@ -259,10 +263,12 @@ func (ps *peers) announce() {
 		if node.standby = !timely && (leftToOthers || yields && node.down); stoodBy && !node.standby && node.leader == nil {
 			ps.probes.probe(node) // so that it sends its batches here
 		}
+		node.publishRoute()
 	}
 	ps.hear(&ps.me, said)
 	said.Records, said.Watched, said.Grace = ps.comparer.tell(), ps.watched(), ps.probes.deadline.LastingGrace()
 	for _, p := range ps.all {
+		p.spared.Store(ps.spares(p))
 		if said.Clock = ps.clock.toPeer(p); ps.isReplica(p) || p.cadence.Sends(said) {
 			ps.out.Send(p.addr, &message.Message{Leading: new(said)})
 		}

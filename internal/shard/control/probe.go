@@ -334,6 +334,7 @@ func (p *prober) answered(node *storageNode, took, relayed time.Duration) (reviv
 	revived = node.down && took < node.allowed()+p.deadline.Length
 	if revived {
 		node.down = false
+		node.publishRoute()
 		p.countDown()
 		p.log.Info("storage node is answering", "node", node.addr.Index)
 	}
@@ -354,6 +355,7 @@ func (p *prober) overdue(node *storageNode) bool {
 
 func (p *prober) giveUp(node *storageNode) {
 	node.down = true
+	node.publishRoute()
 	node.probing.GiveUp()
 	p.countDown()
 	p.log.Warn("storage node is not answering", "node", node.addr.Index)

@@ -9,31 +9,29 @@ import (
 	"example.com/levee/internal/shard/budget"
 )
 
-// Receive handles a message from another control process, or from a storage node, which may be captured.
-func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
-	if from.Role == message.Control && n.peers.find(from) == nil { // such a link carries only digests
-		n.lock(now)
-		defer n.mu.Unlock()
-		n.carried.Receive(from, m)
-		return
+// handle acts on a letter, under the lock. m is its message, or what the door has left of that.
+func (n *Node) handle(l *letter, m *message.Message) {
+	outcome := signedlog.Orphan
+	if !l.session.ended {
+		outcome = n.dispatch(l, m)
 	}
-	p, about := n.peers.find(from), from
-	if p != nil && m.Relay != nil {
-		about, m = message.StorageAddr(m.Relay.Node), m.Relay.Message
+	if sub := n.forwarder.pushedTo(l); sub != nil {
+		ration := sub.holders[0].data.Ration
+		if l.forwarded && !outcome.Held() {
+			ration.Spend(n.clock.Steady(), catchup.Cost(m.Push)) // it will be fetched from a backup, which has no ration
+		}
+		n.forwarder.taken(l, outcome, ration.Left(n.clock.Steady()) && n.intake.mayShow(l.peer, l.node))
 	}
-	node := n.layout.find(about)
-	if p == nil && node != nil {
-		m = n.admit(now, node, m)
+}
+
+// dispatch hands a message to the part that it is for. If it is a primary's new batch, it returns what became of that.
+func (n *Node) dispatch(l *letter, m *message.Message) signedlog.Outcome {
+	p, node := l.peer, l.node
+	if p == nil && node == nil { // such a link carries only digests
+		n.carried.Receive(l.from, m)
+		return signedlog.Refused
 	}
-	// Signatures and tags are the costliest steps, and need no lock. Each batch remembers its verdict.
-	if p == nil && node == nil || m == nil || !signedlog.AllGenuine(m.SignedBatches(), n.public) {
-		return
-	}
-	checked := n.ledger.CheckTags(m.SignedBatches())
-	n.lock(now)
-	defer n.mu.Unlock()
-	n.mu.For(causeOf(m))
-	n.ledger.Expect(checked)
+	n.ledger.Expect(l.checked)
 	defer n.ledger.Expect(nil)
 	if p != nil {
 		p.heard(n.clock.Steady())
@@ -41,18 +39,21 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 	if node != nil {
 		n.stranding.heardNode()
 	}
-	current := n.screen(from, m)
+	current := n.screen(l.from, m)
 	switch {
-	case about.Role == message.Control:
-		n.receiveFromPeer(p, m, current)
 	case node == nil:
+		n.receiveFromPeer(p, m, current)
 	case m.Fetch != nil:
 		n.serveFetch(p, node, *m.Fetch, current)
+	case current && m.Push != nil:
+		return n.intake.takePush(p, node, m.Push, l.forwarded)
+	case current && n.forwarder.passReply(l.cameAt, l):
 	case current, m.Vitals != nil:
 		n.receiveFromNode(p, node, m)
 	case p == nil && n.gossip.HearsOneNode(n.clock.Steady()):
 		n.overhear(node, m)
 	}
+	return signedlog.Refused
 }
 
 func causeOf(m *message.Message) budget.Cause {
@@ -123,17 +124,11 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 		if !n.peers.gauge.Answered(n.clock.Steady(), node.addr.Index, m.Status.Serial) {
 			n.links.takeStatus(node, m.Status)
 		}
-	case m.Push != nil:
-		n.intake.takePush(leader, node, m.Push)
 	case m.Batches != nil:
 		n.intake.takeBatches(leader, node, m.Batches)
 	case m.Stored != nil && m.Stored.Log.Office:
 		shared(m.Stored.Log.Subregion)
 		n.office.Stored(node, m.Stored)
-	case m.Stored != nil:
-		n.replicator.passShares(node, m.Stored, relayed)
-	case m.Receipts != nil:
-		n.replicator.passReceipts(node, m.Receipts, relayed)
 	case m.Answer != nil:
 		n.auditor.TakeAnswer(node, m.Answer)
 	case m.SegmentReply != nil:
@@ -206,6 +201,7 @@ func (n *Node) Connected(now roster.Time, who message.Addr) {
 func (n *Node) Disconnected(now roster.Time, who message.Addr) {
 	n.lock(now)
 	defer n.mu.Unlock()
+	n.mail.endSession(who)
 	if node := n.layout.find(who); node != nil {
 		n.links.broken(node)
 	} else if p := n.peers.find(who); p != nil {

@@ -43,7 +43,14 @@ func (n *Node) screen(from message.Addr, m *message.Message) bool {
 	}
 	n.gossip.Met(n.clock.Steady(), from)
 	n.revoker.Follow()
-	return n.reopening.mayRead()
+	return n.mayRead()
+}
+
+// mayRead is reopening.mayRead, and tells the forwarder.
+func (n *Node) mayRead() bool {
+	may := n.reopening.mayRead()
+	n.forwarder.mayRead.Store(may)
+	return may
 }
 
 // tickRevisions passes on new revisions, and has the ledger obey them. The parts that keep their own pace take their turn too.

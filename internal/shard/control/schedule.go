@@ -44,12 +44,17 @@ func (s *schedule) stepAt() roster.Time {
 func (n *Node) Due() roster.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	return n.due()
+}
+
+func (n *Node) due() roster.Time {
 	timeout := min(n.probes.due(), n.peers.due(), n.gossip.Due(), n.links.deadline.Due(), n.background.Due())
 	return min(n.clock.WallAt(max(n.clock.Now(), n.schedule.stepAt())), n.clock.wallAt(timeout))
 }
 
 // Tick does the work that has come due.
 func (n *Node) Tick(now roster.Time) {
+	n.TakeFresh(now) // a reply that has come is not overdue
 	if aside := n.tick(now); aside != nil {
 		n.Go(aside)
 	}
@@ -99,7 +104,7 @@ func (n *Node) beginBeat() {
 	n.precaution.review()
 	n.office.Confirm()
 	// A fetch that is late because its reply lies unread, or in a queue, keeps its turn. More would bury the replies to probes.
-	if (n.Behind == nil || n.Behind() == 0) && !n.follower.fillsWay() || n.schedule.beat%beats == 0 {
+	if !n.behind() && !n.follower.fillsWay() || n.schedule.beat%beats == 0 {
 		n.follower.renewTurns()
 	}
 	n.startup.watchIsolation()
@@ -116,6 +121,20 @@ func (n *Node) beginBeat() {
 	if n.schedule.beat%beats == 0 {
 		n.everyHeartbeat()
 	}
+}
+
+// behind reports whether replies to fetches lie unread.
+func (n *Node) behind() bool {
+	_, lines := n.mail.count()
+	return lines > max(maxTurns, n.FirstFetches) || n.Behind != nil && n.Behind() > 0
+}
+
+// grace returns how much of a reply's lateness may be this process's own doing.
+func (n *Node) grace() time.Duration {
+	if n.Grace == nil {
+		return n.unread()
+	}
+	return n.Grace() + n.unread()
 }
 
 // step looks after the beat's next nodes and subregions.

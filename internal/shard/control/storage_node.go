@@ -1,6 +1,7 @@
 package control
 
 import (
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/internal/proto/catchup"
@@ -52,6 +53,8 @@ type storageNode struct {
 	// standby is set while the node, if it has no leader, is left to others but for a probe at triesAt. See contenders.
 	standby bool
 	triesAt steady.Time
+	// route is leader and led() for the forwarder. Whoever changes leader, down or standby calls publishRoute.
+	route atomic.Pointer[route]
 	// crowdedAt is when its own reply to this process last showed a queue.
 	crowdedAt steady.Time
 
@@ -92,6 +95,12 @@ func (node *storageNode) relay(m *message.Message) *message.Message {
 
 // led reports whether it falls to this process to send the node what every replica has.
 func (node *storageNode) led() bool { return node.leader == nil && !node.down && !node.standby }
+
+func (node *storageNode) publishRoute() {
+	if now, was := (route{node.leader, node.led()}), node.route.Load(); was == nil || *was != now {
+		node.route.Store(new(now))
+	}
+}
 
 // contenders returns how many processes may take the node on while it is late. On a full link
 // even two would pass the lead back and forth, and each time fetch the same backlog again.
