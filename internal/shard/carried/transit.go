@@ -81,11 +81,22 @@ func (t transit) between(s int, from, until roster.Period, about int) (some []re
 }
 
 func (t transit) expire(agreed roster.Time) {
-	if floor := t.plan.PeriodAt(agreed.Add(-min(transitKept, t.plan.InForce().Retention))); floor > 0 && t.plan.Shards() > 1 {
-		for s := range t.plan.Subregions() {
+	floor := t.plan.PeriodAt(agreed.Add(-min(transitKept, t.plan.InForce().Retention)))
+	for s, oldest, found := t.first(0); found; s, oldest, found = t.first(s + 1) {
+		if oldest < floor {
 			disk.Clear(t.disk, transitKey(s, 0), transitKey(s, floor))
 		}
 	}
+}
+
+// first returns the first subregion from a given one on that has digests, and its oldest period. So the work follows what has
+// passed through the process, and not the width of the network.
+func (t transit) first(from int) (s int, oldest roster.Period, found bool) {
+	t.disk.Scan(transitKey(from, 0), []byte{tableTransit + 1}, func(key, _ []byte) bool {
+		s, oldest, found = int(binary.BigEndian.Uint16(key[1:])), roster.Period(binary.BigEndian.Uint32(key[3:])), true
+		return false
+	})
+	return s, oldest, found && s >= from
 }
 
 // Expire deletes the old digests that are kept for other shards. It is given a time that the sensors agree with.

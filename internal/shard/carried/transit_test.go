@@ -30,3 +30,32 @@ func TestTransitKeepsTwoVersionsOfASlotForADay(t *testing.T) {
 		t.Errorf("a day later it has %v", some)
 	}
 }
+
+type countedScans struct {
+	disk.Disk
+	scans int
+}
+
+func (c *countedScans) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	c.scans++
+	c.Disk.Scan(from, to, visit)
+}
+
+func TestExpiryVisitsOnlyTheSubregionsThatHaveDigests(t *testing.T) {
+	plan, err := roster.NewPlan(roster.DefaultConfig(1e15, 1000))
+	if err != nil {
+		t.Fatal(err)
+	}
+	store := &countedScans{Disk: disk.NewMemory()}
+	kept := transit{plan: plan, disk: store}
+	for _, s := range []int{0, 500, 999} {
+		kept.keep([]report.Digest{{Claim: report.Claim{Slot: roster.Slot{Sensor: 1, Period: 5}, Subregion: s}}})
+	}
+	kept.expire(plan.PeriodStart(6).Add(transitKept))
+	if store.scans > 7 {
+		t.Errorf("it scans the store %d times", store.scans)
+	}
+	if s, _, found := kept.first(0); found {
+		t.Errorf("subregion %d still has its digest", s)
+	}
+}
