@@ -108,10 +108,10 @@ func (s *Server) askAfterAbsence(answered func(roster.Time) bool) bool {
 	var heard atomic.Bool
 	var polling sync.WaitGroup
 	polling.Go(func() {
-		if await(ctx, controlsFirst, heard.Load) {
+		if s.until(ctx, controlsFirst, heard.Load) {
 			return
 		}
-		if await(ctx, s.verdictPatience(), func() bool { return heard.Load() || answered(s.Now()) }) {
+		if s.until(ctx, s.verdictPatience(), func() bool { return heard.Load() || answered(s.Now()) }) {
 			heard.Store(true)
 		}
 	})

@@ -66,7 +66,7 @@ func (s *Server) checkRefusal(c *call, refusal error) error {
 // awaitAwake reports whether another server, asked now, agrees with the clock.
 func (s *Server) awaitAwake(ctx context.Context) (awake bool) {
 	check := s.Node.CheckAwake(s.Now())
-	await(ctx, control.PeerWait+s.verdictPatience(), func() (settled bool) {
+	s.until(ctx, control.PeerWait+s.verdictPatience(), func() (settled bool) {
 		awake, settled = check(s.Now())
 		s.Wake()
 		return settled
@@ -127,7 +127,7 @@ func (s *Server) checkDate(c *call, taken roster.Time, began time.Time) (roster.
 	}
 	s.Wake()
 	lead, vouched := time.Duration(0), false
-	c.await(confirmPatience, func() bool {
+	s.until(c.Context(), confirmPatience, func() bool {
 		verdict, _ := s.Node.Clock(s.Now())
 		lead, vouched = check(s.Now())
 		return vouched || verdict.Wrong()

@@ -1,12 +1,10 @@
 package httpapi
 
 import (
-	"context"
 	"errors"
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/query"
@@ -23,7 +21,7 @@ func (s *Server) authorize(c *call, others []int) error {
 	heard := slices.ContainsFunc(slices.Collect(maps.Values(ended)), toldRevisions)
 	if !heard {
 		answered := s.Node.Poll(s.Now())
-		heard = c.await(s.peers.patience+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) })
+		heard = s.until(c.Context(), s.peers.patience+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) })
 	}
 	if err := s.checkAgain(c); err != nil || heard {
 		return err
@@ -37,23 +35,6 @@ func (s *Server) refuseEnded(c *call, by *revision.Bearer) error {
 		return c.unauthorized()
 	}
 	return nil
-}
-
-// await polls done until it is true. It reports false if patience runs out or the caller hangs up
-// first.
-func (c *call) await(patience time.Duration, done func() bool) bool {
-	return await(c.Context(), patience, done)
-}
-
-func await(ctx context.Context, patience time.Duration, done func() bool) bool {
-	for began := time.Now(); !done(); {
-		waited := time.Since(began)
-		if waited > patience || ctx.Err() != nil {
-			return false
-		}
-		time.Sleep(min(250*time.Microsecond+waited/2, 5*time.Millisecond))
-	}
-	return true
 }
 
 // commit makes a change in the control center's name, unless the caller's token has been revoked. It

@@ -66,7 +66,7 @@ func (s *Server) sayIfStored(c *call) error {
 
 // awaitMostStorage waits no longer than some node that is up lacks the revisions.
 func (s *Server) awaitMostStorage(ctx context.Context, state *revision.State) bool {
-	await(ctx, confirmPatience, func() bool {
+	s.until(ctx, confirmPatience, func() bool {
 		_, awaited := s.Node.Copies(state)
 		return awaited == 0 || s.Node.OnMostStorage(state)
 	})

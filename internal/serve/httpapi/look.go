@@ -37,10 +37,10 @@ func (s *Server) lookFor(ctx context.Context) *control.Look {
 	return s.awaitLook(ctx, func() bool { return true })
 }
 
-// awaitLook also polls another question, so that the two share their round trips.
+// awaitLook also asks another question, so that the two share their round trips.
 func (s *Server) awaitLook(ctx context.Context, also func() bool) *control.Look {
 	look := s.Node.BeginLook(s.Now())
-	await(ctx, control.PeerWait+s.Plan.Deadline+s.Node.RoundTrip()*3/2, func() bool {
+	s.until(ctx, control.PeerWait+s.Plan.Deadline+s.Node.RoundTrip()*3/2, func() bool {
 		other, settled := also(), look.Settled(s.Now())
 		s.Wake()
 		return other && settled

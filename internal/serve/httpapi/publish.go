@@ -76,7 +76,7 @@ func (s *Server) awaitStorage(c *call, state *revision.State) bool {
 	if crossing > 0 {
 		c.keepWaiting()
 	}
-	c.await(prompt, func() bool {
+	s.until(c.Context(), prompt, func() bool {
 		c.pulse.beat()
 		kept, awaited := s.Node.Copies(state)
 		return kept > 1 || awaited == 0
@@ -92,7 +92,7 @@ func (s *Server) awaitStorage(c *call, state *revision.State) bool {
 		if time.Since(began) >= patience || c.Context().Err() != nil {
 			return false
 		}
-		c.await(min(askPeersEvery+time.Since(began)/8, time.Second), spread)
+		s.until(c.Context(), min(askPeersEvery+time.Since(began)/8, time.Second), spread)
 	}
 	return true
 }

@@ -56,7 +56,9 @@ func newTroubled(t *testing.T, seed int) *troubled {
 func (w *troubled) serve(control int, rw http.ResponseWriter, r *http.Request) {
 	if w.hangs[control].Load() {
 		_, _ = io.Copy(io.Discard, r.Body) // or the server would not notice that its client has left
-		await(r.Context(), time.Hour, func() bool { return !w.hangs[control].Load() })
+		for w.hangs[control].Load() && r.Context().Err() == nil {
+			time.Sleep(5 * time.Millisecond)
+		}
 		panic(http.ErrAbortHandler)
 	}
 	if w.killed[control].Load() {

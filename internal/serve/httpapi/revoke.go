@@ -32,7 +32,7 @@ var shardRevoke = shardCall[sensorAction, api.Revised]{"revoke", func(s *Server,
 	if revised.Reach, err = s.publishToStorage(c); err != nil {
 		return revised, err
 	}
-	if !c.await(2*confirmPatience, func() bool { return !s.Node.Revoking(in.Sensor) }) {
+	if !s.until(c.Context(), 2*confirmPatience, func() bool { return !s.Node.Revoking(in.Sensor) }) {
 		return revised, problem(http.StatusServiceUnavailable, "the sensor is locked out, but storage has not confirmed it to this control process; it is safe to repeat")
 	}
 	return revised, nil

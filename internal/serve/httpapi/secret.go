@@ -65,7 +65,7 @@ func (s *Server) learnFromStorageOf(c *call, shard int) bool {
 // shardPollStorage returns the index of a process that has just heard the revisions of all its storage nodes.
 var shardPollStorage = shardCall[struct{}, int]{"poll-storage", func(s *Server, c *call, _ struct{}) (int, error) {
 	answered := s.Node.PollAllStorage(s.Now())
-	if !c.await(s.peers.patience+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) }) {
+	if !s.until(c.Context(), s.peers.patience+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) }) {
 		return 0, problem(http.StatusServiceUnavailable, "control %d does not reach all its storage nodes", s.Index)
 	}
 	return s.Index, nil

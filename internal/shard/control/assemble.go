@@ -45,7 +45,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.errands = errands{replies: map[int]errand{}}
 
 	n.links = links{plan: plan, out: n.Out, clock: &n.clock, layout: &n.layout, catalog: n.history.Catalog(), probes: &n.probes, auditor: n.auditor,
-		intake: &n.intake, follower: &n.follower, assessor: &n.assessor, stranding: &n.stranding,
+		intake: &n.intake, follower: &n.follower, assessor: &n.assessor, stranding: &n.stranding, changes: &n.changes,
 		deadline: paths.Deadline{Length: plan.Deadline, Grace: n.grace}}
 	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.links.deadline, nodes: n.layout.nodes, pace: pacer{swamped: n.Swamped}}
 	n.follower = follower{out: n.Out, unwritten: n.unwritten, clock: &n.clock, deadline: &n.links.deadline}

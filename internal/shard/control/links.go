@@ -26,6 +26,7 @@ type links struct {
 	follower  *follower
 	assessor  *assessor
 	stranding *stranding
+	changes   *changes
 
 	deadline paths.Deadline
 	loss     paths.Loss
@@ -120,6 +121,8 @@ func (l *links) takeReply(node *storageNode, s *message.Status, relayed bool) {
 	for _, a := range served {
 		if a.Who != self {
 			l.answerAsk(node, a, s.Now)
+		} else {
+			l.changes.announce()
 		}
 	}
 	for _, h := range node.holders {

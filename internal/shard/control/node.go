@@ -95,6 +95,7 @@ type Node struct {
 	mail        *mail
 	forwarder   forwarder
 	backlogTurn sync.Mutex
+	changes     changes
 
 	mu         budget.Lock
 	clock      timekeeping
@@ -240,6 +241,7 @@ func (n *Node) Synced(now roster.Time, ticket uint64) {
 	n.lock(now)
 	defer n.mu.Unlock()
 	n.office.TakeSync(ticket)
+	n.changes.announce()
 }
 
 // LockTimes returns how long the process's lock has been held and waited for. It does not need the lock.

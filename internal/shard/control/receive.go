@@ -15,6 +15,9 @@ func (n *Node) handle(l *letter, m *message.Message) {
 	if !l.session.ended {
 		outcome = n.dispatch(l, m)
 	}
+	if mayEndWait(m) {
+		n.changes.announce()
+	}
 	if sub := n.forwarder.pushedTo(l); sub != nil {
 		ration := sub.holders[0].data.Ration
 		if l.forwarded && !outcome.Held() {

@@ -98,6 +98,7 @@ func (n *Node) beginBeat() {
 	n.schedule.beat++
 	n.schedule.steps, n.schedule.stepped = (len(n.layout.nodes)-1)/(beats*stepSize)+1, 0
 	n.links.deadline.Beat()
+	n.changes.announce()
 	n.step()
 	n.auditor.FailOverdue()
 	n.carried.ShowOverdue()
