@@ -123,7 +123,7 @@ var plants = []plant{
 var poorSiteUnnoticed = []edit{
 	{"shard/paths/way.go", "w.Late = w.owed >= lateFor ||", "w.Late ="},
 	{"shard/paths/gauge.go", "g.worseAt, g.Poor = now, true", "g.worseAt = now"},
-	{"shard/control/peers.go", "leader != nil && leader.way.Slow() &&", "false &&"},
+	{"shard/control/peers.go", "leader != nil && leader.wayBeyondOwn.Slow() &&", "false &&"},
 }
 
 // narrowPlants show only within one round trip, or once a second guard has gone too, so the

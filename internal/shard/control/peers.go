@@ -52,8 +52,9 @@ type peer struct {
 	edition int
 	// said is its latest word, or the zero Leading if it is silent. last outlasts a silence.
 	said, last message.Leading
-	way        paths.Way
-	cadence    paths.Cadence
+	// way times its words. wayBeyondOwn leaves out what this process's own shortage of CPU can explain.
+	way, wayBeyondOwn paths.Way
+	cadence           paths.Cadence
 	// spared is spares(), for the forwarder.
 	spared atomic.Bool
 	// sources are its claims to hold logs.
@@ -160,15 +161,17 @@ func (ps *peers) hear(from *peer, said message.Leading) {
 		ps.compareClock(from, said.Clock)
 		ps.comparer.hear(from, said.Records, said.Clock.Echo)
 	}
-	wasLate := from.way.Late
+	wasLate := from.wayBeyondOwn.Late
 	if said.Nodes != nil {
 		from.last = said
 	}
 	// An echo from before this process started is of another clock.
 	if now, echo := ps.clock.Steady(), said.Clock.Echo; echo >= ps.startup.began && echo <= now {
-		from.way.Time(now, now.Sub(echo)-min(said.Clock.Held, ps.rest(from)))
+		trip := now.Sub(echo) - min(said.Clock.Held, ps.rest(from))
+		from.way.Time(now, trip)
+		from.wayBeyondOwn.Time(now, trip-2*ps.probes.deadline.Slack)
 	}
-	if from.said.Ready != said.Ready || from.said.Links.Poor != said.Links.Poor || !slices.Equal(from.said.Nodes, said.Nodes) || from.way.Late != wasLate {
+	if from.said.Ready != said.Ready || from.said.Links.Poor != said.Links.Poor || !slices.Equal(from.said.Nodes, said.Nodes) || from.wayBeyondOwn.Late != wasLate {
 		from.said = said
 		ps.choose()
 	}
@@ -191,7 +194,7 @@ func (ps *peers) choose() {
 			leader = nil
 		}
 		// One late word is reason enough to use its own link. By the time that the way counted as late, it would have given the node up.
-		if leader != nil && leader.way.Slow() && !leader.fitter(&ps.me) && (ps.me.leads(node) || ps.me.said.Ready && !node.down && !node.disconnected) {
+		if leader != nil && leader.wayBeyondOwn.Slow() && !leader.fitter(&ps.me) && (ps.me.leads(node) || ps.me.said.Ready && !node.down && !node.disconnected) {
 			leader = nil
 		}
 		if leader != node.leader && len(node.holders) > 0 {

@@ -17,6 +17,9 @@ import (
 // for a peer that delivers late. That peer finds the others late too, and if it also turned to its own links, each
 // storage node would send everything twice. So it follows them all the same if its own links are the worse, and
 // sends its clients to them. It is then limping.
+//
+// A second leader costs both replicas CPU. So one takes the lead only from a peer that is worse off: lateness that its own shortage
+// of CPU can explain is not held against that peer.
 
 func (ps *peers) isReplica(p *peer) bool { return p.owned == ps.me.owned }
 
@@ -28,7 +31,7 @@ func (ps *peers) heardWithin(d time.Duration) []*peer {
 // shuns reports whether a peer counts as dead, for the choice of leaders. A process that has yet to catch up
 // keeps no query waiting, and may be delaying the peer's words by its own fetches. So it needs more of a reason.
 func (ps *peers) shuns(p *peer) bool {
-	return p.way.Late && !ps.limping.Load() && (ps.me.said.Ready || paths.Better(ps.gauge.OwnLinks, p.last.Links))
+	return p.wayBeyondOwn.Late && !ps.limping.Load() && (ps.me.said.Ready || paths.Better(ps.gauge.OwnLinks, p.last.Links))
 }
 
 // spares reports whether a peer is to be sent no readings for now, so that words and records still get through.
@@ -72,7 +75,7 @@ func (ps *peers) reviewPaths() {
 	}
 	for _, p := range ps.all {
 		if wasPoor && !ps.gauge.Poor && p.way.Prompt(now) {
-			p.way = paths.Way{} // its lateness was this process's own
+			p.way, p.wayBeyondOwn = paths.Way{}, paths.Way{} // its lateness was this process's own
 		}
 	}
 	sound := slices.DeleteFunc(ps.heardWithin(steady.Stall), func(p *peer) bool { return !p.sound() })
