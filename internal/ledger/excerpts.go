@@ -43,7 +43,7 @@ type shelf struct {
 	mu sync.Mutex
 	// filled is set if any place may be.
 	filled bool
-	// The last places are for each kind's tally.
+	// The last places are for each kind's sums.
 	places [roster.Kinds * (shelfPlaces + 1)]atomic.Pointer[blockExcerpt]
 }
 
@@ -69,15 +69,20 @@ type blockExcerpt struct {
 	// The rest are the ledger's own, and may be read only under its lock.
 	rows  [blockPeriods]rows
 	pages [blockPeriods]*page
-	// tally sums up all the block's rows, if values is noValues.
-	tally Matches
+	// tallies sums up each page's rows in range, once a query has counted them.
+	tallies [blockPeriods]pageTally
+	// sums is set in an excerpt for series, whose values are noValues.
+	sums *[blockPeriods]summedPeriod
 }
 
 func (e *blockExcerpt) bytes() int64 {
 	if e == nil {
 		return 0
 	}
-	const emptyBytes = 800
+	const emptyBytes, sumsBytes = 900, 2000
+	if e.sums != nil {
+		return emptyBytes + sumsBytes
+	}
 	return emptyBytes + int64(len(e.Rows))*excerpt.RowBytes
 }
 
@@ -102,12 +107,18 @@ func (l *Ledger) bandsOf(q *query.Query) (_ roster.Range, place int) {
 
 // dropExcerpts withdraws those of a page that is about to change. The caller holds the write lock.
 func (l *Ledger) dropExcerpts(s int, period roster.Period) {
+	for kind := range roster.Kinds {
+		l.subregion(s).ratings[kind].drop(l.plan, period)
+	}
 	l.dropFrom(l.shelfOf(s, period), func(e *blockExcerpt) bool { return e.first/blockPeriods == period/blockPeriods })
 }
 
 // dropUnusedExcerpts frees those that no query has read since the last call. The caller holds the write lock.
 func (l *Ledger) dropUnusedExcerpts() {
 	for i := range l.subregions {
+		for kind := range roster.Kinds {
+			l.excerptBytes.Add(-l.subregions[i].ratings[kind].dropUnusedSteps())
+		}
 		for j := range l.subregions[i].shelves {
 			l.dropFrom(&l.subregions[i].shelves[j], func(e *blockExcerpt) bool { return !e.used.Swap(false) })
 		}
@@ -132,8 +143,10 @@ func (l *Ledger) dropFrom(sh *shelf, drop func(*blockExcerpt) bool) {
 
 // shelving is what a query needs of the shelves. It is the same for all its parts.
 type shelving struct {
-	// known is set once the next five are.
-	known, usable, tallied bool
+	// summed is set for a series.
+	summed bool
+	// known is set once the next four are.
+	known, usable bool
 	// newest is the last block that may be shelved.
 	newest roster.Period
 	values roster.Range
@@ -161,13 +174,12 @@ func (t *partBuilder) shelves() *shelving {
 	if sh.known {
 		return sh
 	}
-	sh.known, sh.tallied = true, t.usesTallies()
-	// Counting most of the rows, but not all, is quicker in the pages.
-	if t.matches != nil && !sh.tallied && t.Values.Overlaps(plan.Scales[t.Kind].Normal) || !t.Filter.IsZero() || t.Values.Min > t.Values.Max {
+	sh.known = true
+	if !t.Filter.IsZero() || t.Values.Min > t.Values.Max {
 		return sh
 	}
 	sh.usable, sh.newest = true, max(0, plan.PeriodAt(t.Watermark))/blockPeriods+1
-	if sh.values, sh.place = t.ledger.bandsOf(&t.Query); sh.tallied {
+	if sh.values, sh.place = t.ledger.bandsOf(&t.Query); sh.summed {
 		sh.values, sh.place = noValues, int(roster.Kinds)*shelfPlaces+int(t.Kind)
 	}
 	return sh
@@ -176,8 +188,7 @@ func (t *partBuilder) shelves() *shelving {
 // mayBeShelved reports whether the query can use an excerpt from a period on.
 func (t *partBuilder) mayBeShelved(period roster.Period) bool {
 	sh, block := t.shelves(), period/blockPeriods
-	return sh.usable && block <= sh.newest && block > sh.newest-shelvedBlocks && block*blockPeriods >= t.ledger.floor &&
-		(!sh.tallied || period >= t.ledger.firstRecent(t.Watermark))
+	return sh.usable && block <= sh.newest && block > sh.newest-shelvedBlocks && block*blockPeriods >= t.ledger.floor
 }
 
 // inBlock returns those of some periods that are in the first one's block.
@@ -214,29 +225,35 @@ func (t *partBuilder) shelved(periods run) *blockExcerpt {
 // long as they have excerpts. It returns the period after those.
 func (t *partBuilder) readExcerpts(periods run) (next roster.Period) {
 	for next = periods.First; next <= periods.Last && t.mayBeShelved(next); {
-		wanted, some, first := &t.shelving, inBlock(run{next, periods.Last}), next/blockPeriods*blockPeriods
-		if wanted.tallied && (some.Last-some.First < blockPeriods-1 || !t.countsAll(some)) {
-			next = t.readPages(some)
-			continue
-		}
-		e, sh := wanted.found[ringPlace(next)], t.ledger.shelfOf(t.part.Subregion, first)
+		some := inBlock(run{next, periods.Last})
+		e := t.excerptOf(some)
 		if e == nil {
-			e = t.shelved(some)
-		}
-		if e == nil {
-			e = t.makeExcerpt(first, max(some.Last, min(first+blockPeriods-1, t.ledger.plan.PeriodAt(t.Watermark))), wanted.values)
-			if e == nil {
-				break
-			}
-			t.ledger.shelve(sh, wanted.place, e)
-		}
-		if wanted.tallied {
-			t.matches.Add(e.tally)
+			break
 		}
 		t.readExcerpt(e, some)
 		next = some.Last + 1
 	}
 	return next
+}
+
+// excerptOf finds or makes the excerpt that has some periods of a block. It returns nil if one would not be worth making.
+func (t *partBuilder) excerptOf(periods run) *blockExcerpt {
+	wanted, first := &t.shelving, periods.First/blockPeriods*blockPeriods
+	e := wanted.found[ringPlace(first)]
+	if e == nil {
+		e = t.shelved(periods)
+	}
+	if e == nil {
+		e = t.makeExcerpt(first, max(periods.Last, min(first+blockPeriods-1, t.ledger.plan.PeriodAt(t.Watermark))), wanted.values)
+		if e == nil {
+			return nil
+		}
+		t.ledger.shelve(t.ledger.shelfOf(t.part.Subregion, first), wanted.place, e)
+	}
+	if !e.used.Load() { // a store would take the line from every other core's cache
+		e.used.Store(true)
+	}
+	return e
 }
 
 // makeExcerpt returns nil if one would not be worth its time or memory.
@@ -259,9 +276,6 @@ func (t *partBuilder) makeExcerpt(first, last roster.Period, values roster.Range
 			e.noted, e.notes = append(e.noted, uint8(i)), e.notes+len(p.Notes)
 		}
 		startMillis := e.beganMillis + int64(i)*l.plan.Period.Milliseconds()
-		if values == noValues {
-			e.tally.Add(matchesOf(e.rows[i], startMillis, roster.AllValues))
-		}
 		if len(found) <= mostRows {
 			found = slices.Grow(found, len(e.rows[i]))
 			found = found[:len(found)+copyMatching(found[len(found):cap(found)], e.rows[i], startMillis, values)]
@@ -270,14 +284,14 @@ func (t *partBuilder) makeExcerpt(first, last roster.Period, values roster.Range
 	if t.found, e.dense = found, len(found) > mostRows; !e.dense {
 		e.Rows = slices.Clone(found)
 	}
+	if t.shelving.summed {
+		e.sumPeriods(l.plan, t.Kind)
+	}
 	return e
 }
 
 // readExcerpt reads some of a block's periods.
 func (t *partBuilder) readExcerpt(e *blockExcerpt, periods run) {
-	if !e.used.Load() { // a store would take the line from every other core's cache
-		e.used.Store(true)
-	}
 	plan, span := t.ledger.plan, t.spanOf(periods)
 	if span.from.millis < span.accounted.millis {
 		t.part.Delivered += t.rowsUpTo(e, span.accounted) - t.rowsUpTo(e, span.from)
@@ -301,11 +315,16 @@ func (t *partBuilder) readExcerpt(e *blockExcerpt, periods run) {
 
 // appendDense appends the wanted rows of a span from the block's pages.
 func (t *partBuilder) appendDense(e *blockExcerpt, span *blockSpan) {
-	first, end := t.rowsUpTo(e, span.from), t.rowsUpTo(e, span.to)
+	first, end, period := t.rowsUpTo(e, span.from), t.rowsUpTo(e, span.to), t.ledger.plan.Period.Milliseconds()
 	for i := span.from.pages; i < blockPeriods && int(e.before[i]) < end; i++ {
 		rs, before := e.rows[i], int(e.before[i])
-		if from, to := max(0, first-before), min(len(rs), end-before); from < to {
-			t.appendRows(rs[from:to], e.beganMillis+int64(i)*t.ledger.plan.Period.Milliseconds())
+		startMillis := e.beganMillis + int64(i)*period
+		switch from, to := max(0, first-before), min(len(rs), end-before); {
+		case from >= to:
+		case to-from == len(rs) && t.Values == e.values && t.countsAllBefore(startMillis+period):
+			t.matches.Add(e.tallies[i].of(rs, startMillis, e.values))
+		default:
+			t.appendRows(rs[from:to], startMillis)
 		}
 	}
 }
@@ -317,7 +336,11 @@ func (t *partBuilder) appendRun(run excerpt.Run) {
 		return
 	}
 	for _, r := range run.Rows {
-		if t.Values.Contains(r.Value) {
+		switch {
+		case !t.Values.Contains(r.Value):
+		case t.countsAllBefore(int64(r.Time) + 1):
+			t.matches.Add(Matches{1, r.Value, r.Value, r.Time})
+		default:
 			t.answer.Readings = append(t.answer.Readings, run.Reading(r))
 		}
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/levee/api"
@@ -37,23 +38,31 @@ type placeRater struct {
 }
 
 func (l *Ledger) raterFor(q *query.Query) *placeRater {
-	// One silent sensor holds the watermark back by the whole lag, and a trend must not be as old as a long one.
-	end := min(q.To, max(q.Watermark, q.To.Add(-l.plan.Period)))
-	longest := rate.Until(end, l.plan.Period)
-	return &placeRater{Ledger: l, q: q, from: longest.From(), to: end, numbers: map[uint32]int32{}}
+	pr := placeRaters.Get().(*placeRater)
+	pr.Ledger, pr.q, pr.newest = l, q, 0
+	return pr
+}
+
+var placeRaters = sync.Pool{New: func() any { return &placeRater{numbers: map[uint32]int32{}} }}
+
+func (pr *placeRater) putBack() {
+	pr.Ledger, pr.q = nil, nil
+	placeRaters.Put(pr)
 }
 
 // ratePlaces sets the rate of those of a share's places that may be listed.
 func (l *Ledger) ratePlaces(share *latest.Share, q *query.Query, between func() error) error {
 	places, wanted := share.Places, share.Contenders(l.plan, q.Latest.Top)
-	pr := l.raterFor(q)
+	// One silent sensor holds the watermark back by the whole lag, and a trend must not be as old as a long one.
+	pr, end := l.raterFor(q), min(q.To, max(q.Watermark, q.To.Add(-l.plan.Period)))
+	defer pr.putBack()
 	for len(places) > 0 {
 		n := 1
 		for n < len(places) && places[n].Subregion == places[0].Subregion {
 			n++
 		}
 		if wanted[places[0].Subregion] {
-			pr.rate(places[:n])
+			pr.rateUpTo(places[:n], l.plan.Start.Add(-l.plan.Period), end)
 		}
 		if err := between(); err != nil {
 			return err
@@ -63,6 +72,7 @@ func (l *Ledger) ratePlaces(share *latest.Share, q *query.Query, between func() 
 	return nil
 }
 
+// rate reads the rows of one subregion's places. The caller holds the lock.
 func (pr *placeRater) rate(places []latest.Place) {
 	clear(pr.numbers)
 	clear(pr.numbered[:])
@@ -81,8 +91,6 @@ func (pr *placeRater) rate(places []latest.Place) {
 }
 
 func (pr *placeRater) readAll(from source) {
-	pr.mu.RLock()
-	defer pr.mu.RUnlock()
 	pr.inService = pr.headcount(from.subregion, pr.plan.PeriodAt(pr.to), nil).Usual[from.kind]
 	for periods := (run{max(0, pr.plan.PeriodAt(pr.from)), pr.plan.PeriodAt(pr.to)}); !periods.empty(); {
 		add := func(period roster.Period, p *page) { pr.addPeriod(from, period, p.Rows[from.kind]) }

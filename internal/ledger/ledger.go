@@ -49,6 +49,8 @@ type Ledger struct {
 	checked  Checked
 	// revoked has every revocation of each revoked sensor.
 	revoked map[roster.SensorID][]revision.Revocation
+	// revocations counts them.
+	revocations int
 	// leadsTo may be nil: see TellBranches.
 	leadsTo func(*signedlog.Batch, revision.Revocation) bool
 	// owned is the subregions that the ledger answers for. homes adds those whose sensors can
@@ -99,6 +101,8 @@ type subregionState struct {
 	unweighed roster.Period
 	// shelves is a ring, indexed by block modulo its length.
 	shelves *[shelvedBlocks]shelf
+	// ratings has the rates that queries have left, by kind.
+	ratings *[roster.Kinds]ratings
 	// km has Plan.KM for each X. It lies in places.
 	km     *[256]float64
 	places *excerpt.Places
@@ -182,7 +186,7 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 		sub := l.subregion(s)
 		sub.pages, sub.shelves = map[roster.Period]*page{}, new([shelvedBlocks]shelf)
 		sub.places = &excerpt.Places{Subregion: s}
-		sub.km = &sub.places.KM
+		sub.km, sub.ratings = &sub.places.KM, new([roster.Kinds]ratings)
 		for x := range sub.km {
 			sub.km[x] = plan.KM(s, uint8(x))
 		}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/api"
@@ -20,9 +21,10 @@ type Matches struct {
 // Add takes in more rows.
 func (m *Matches) Add(o Matches) {
 	switch {
+	case o.Count == 0:
 	case m.Count == 0:
 		*m = o
-	case o.Count > 0:
+	default:
 		*m = Matches{m.Count + o.Count, min(m.Lowest, o.Lowest), max(m.Highest, o.Highest), max(m.Newest, o.Newest)}
 	}
 }
@@ -72,18 +74,25 @@ func matchesOf(rs rows, startMillis int64, values roster.Range) (m Matches) {
 	return m
 }
 
-// noValues is the range of an excerpt that has a tally of the rows in their place.
-var noValues = roster.Range{Min: roster.MaxValue, Max: roster.MinValue}
-
-// usesTallies reports whether the part counts every row, in a window long enough to have a whole block.
-func (t *partBuilder) usesTallies() bool {
-	plan := t.ledger.plan
-	return t.matches != nil && t.Values == roster.AllValues && plan.PeriodAt(t.To)-plan.PeriodAt(t.From) >= 2*blockPeriods
+// countsAllBefore reports whether the part counts the rows that were taken before a time, and lists none of them.
+func (t *partBuilder) countsAllBefore(millis int64) bool {
+	return t.matches != nil && (t.CountUpTo == 0 || millis <= t.CountUpTo.Millis()+1)
 }
 
-// countsAll reports whether every row of some periods is in the window, and none is to be listed.
-func (t *partBuilder) countsAll(periods run) bool {
-	return t.coversAll(periods) && (t.CountUpTo == 0 || t.ledger.plan.PeriodStart(periods.Last+1) <= t.CountUpTo)
+// pageTally keeps the Matches of one page's rows in one range. Its four quarters have one more than
+// their count, the lowest, the highest, and the newest's time in the page. It is 0 until a reader has set it.
+type pageTally struct{ packed atomic.Uint64 }
+
+// of is matchesOf. All callers must give the same arguments.
+func (p *pageTally) of(rs rows, startMillis int64, values roster.Range) Matches {
+	if packed := p.packed.Load(); packed != 0 {
+		return Matches{int(packed>>48) - 1, roster.Value(packed >> 32), roster.Value(packed >> 16), api.Time(startMillis) + api.Time(uint16(packed))}
+	}
+	m := matchesOf(rs, startMillis, values)
+	if m.Count < math.MaxUint16 {
+		p.packed.Store(uint64(m.Count+1)<<48 | uint64(uint16(m.Lowest))<<32 | uint64(uint16(m.Highest))<<16 | uint64(uint16(int64(m.Newest)-startMillis)))
+	}
+	return m
 }
 
 // AppendRows appends only the rows of subregion s, in q.From < time <= reached. It stops short of q.To once it has about so many.

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -19,11 +18,16 @@ func (tt *trendBuilder) fitPage(period roster.Period, all, wanted rows) {
 		tt.addFit(period, fitTotals(t.ledger.plan, period, totalsOf(all, roster.AllValues)))
 		return
 	}
+	tt.addFit(period, fitOf(wanted, t.ledger.plan.PeriodStart(period)))
+}
+
+// fitOf returns that of some rows of the period that began at start.
+func fitOf(rs rows, start roster.Time) rate.Fit {
 	var sums rate.Sums
-	for _, r := range wanted {
+	for _, r := range rs {
 		sums.Add(r.key().millis(), r.value())
 	}
-	tt.addFit(period, sums.Fit(t.ledger.plan.PeriodStart(period)))
+	return sums.Fit(start)
 }
 
 // fitTotals returns what a sealed period adds to the rates.
@@ -68,8 +72,8 @@ func (tt *trendBuilder) lastRate() *api.Rate {
 		return tt.latest.PresentRate(nil, t.ledger.plan.Period, nil)
 	}
 	pr, whole := t.ledger.raterFor(new(t.Query)), []latest.Place{{Subregion: t.part.Subregion, Last: latest.Cells - 1}}
-	pr.from, pr.to = from, to
-	pr.rate(whole)
+	defer pr.putBack()
+	pr.rateUpTo(whole, t.From, to)
 	if alone && pr.newest != 0 {
 		return pr.followed(id, whole[0])
 	}
@@ -87,6 +91,8 @@ func onlySensor(f *query.Filter) (_ roster.SensorID, alone bool) {
 // followed takes a whole subregion that has just been rated for one sensor. If that has the sensor's
 // newest reading, it returns the rate of all its readings, on either side of a border.
 func (pr *placeRater) followed(id roster.SensorID, here latest.Place) *api.Rate {
+	pr.mu.RLock()
+	defer pr.mu.RUnlock()
 	newestHere := pr.newest
 	pr.panels[0].Reset(pr.to, pr.plan.Period)
 	for s := range pr.plan.Territory(id).All {
@@ -104,38 +110,4 @@ func (tt *trendBuilder) sealedAt(at roster.Time) bool {
 	defer l.mu.RUnlock()
 	period := l.plan.PeriodAt(at)
 	return l.onlySealed(tt.tally.part.Subregion, run{period, period})
-}
-
-// rateSteps gives each step its rate, which takes a microsecond or two.
-func (tt *trendBuilder) rateSteps(steps []api.Step) {
-	const atOnce = taskWork / 2
-	inParallel((len(steps)+atOnce-1)/atOnce, func(task int) {
-		for i := task * atOnce; i < min(len(steps), (task+1)*atOnce); i++ {
-			steps[i].Rate = tt.rateUpTo(steps[:i+1])
-		}
-	})
-}
-
-// rateUpTo returns the rate at the end of the last of some steps, or nil if it has no readings to speak for.
-func (tt *trendBuilder) rateUpTo(steps []api.Step) *api.Rate {
-	last := len(steps) - 1
-	if tt.steps[last].fit.Count() == 0 {
-		return nil
-	}
-	// The shortest window is a whole step, if that is longer. The last may be only a sliver of one.
-	whole := &steps[max(0, last-1)]
-	latest := rate.Until(roster.TimeOf(steps[last].To.UTC()), max(tt.tally.ledger.plan.Period, whole.To.UTC().Sub(whole.From.UTC())/rate.Periods))
-	for i := range slices.Backward(steps) {
-		if steps[i].To <= latest.From().Stamp() {
-			break
-		}
-		latest.Add(tt.steps[i].fit)
-	}
-	return latest.PresentRate(tt.absences, tt.tally.ledger.plan.Period, func(from roster.Time) float64 {
-		var all totals
-		for i := last; i >= 0 && steps[i].To >= from.Stamp(); i-- {
-			all.add(tt.steps[i].totals)
-		}
-		return max(all.highest.Float()-all.mean(), all.mean()-all.lowest.Float())
-	})
 }

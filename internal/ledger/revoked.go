@@ -21,6 +21,7 @@ func (l *Ledger) Revoke(r revision.Revocation) {
 		l.revoked = map[roster.SensorID][]revision.Revocation{}
 	}
 	l.revoked[r.Sensor] = append(l.revoked[r.Sensor], r)
+	l.revocations++
 	l.mu.Unlock()
 	l.Obey(Order{Sensor: r.Sensor, Verb: Revoke, First: r.First})
 }

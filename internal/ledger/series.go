@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/levee/api"
@@ -34,14 +35,23 @@ type trendBuilder struct {
 	absences rate.Absences
 }
 
+var stepRooms = sync.Pool{New: func() any { return new([]stepCounts) }}
+
 // Trend returns the steps of subregion s, which the ledger must own. The query
 // must be for all values, and end by its watermark. Between is as in AppendLongPart.
 func (l *Ledger) Trend(q query.Query, st query.Stepping, s int, standing Standing, between func() error) (api.Trend, error) {
 	tt := trendBuilder{tally: partBuilder{ledger: l, Query: q, Standing: standing, part: api.Part{Subregion: s}}, stepping: st}
 	tt.ahead = prefetcher{ledger: l, part: &tt.tally, reader: &tt, source: source{s, q.Kind}}
+	tt.tally.shelving.summed = true
 	tt.latest = rate.Until(min(q.To, q.Watermark), l.plan.Period)
 	tt.first, _ = st.Span(l.plan, q.From, q.To)
-	tt.steps = make([]stepCounts, st.Count(l.plan, q.From, q.To))
+	room := stepRooms.Get().(*[]stepCounts)
+	tt.steps = append((*room)[:0], make([]stepCounts, st.Count(l.plan, q.From, q.To))...)
+	defer func() {
+		if *room = tt.steps; len(tt.steps) <= 2*chunkPeriods {
+			stepRooms.Put(room)
+		}
+	}()
 	periods := run{max(0, l.plan.PeriodAt(q.From.Add(time.Millisecond))), l.plan.PeriodAt(min(q.To, q.Watermark))}
 	for !periods.empty() {
 		periods.First = tt.readChunk(periods)
@@ -96,7 +106,11 @@ func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 	t.ledger.mu.RLock()
 	defer t.ledger.mu.RUnlock()
 	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
-	switch next = tt.readSealed(periods.First); {
+	next = tt.readSealed(periods.First)
+	if next == periods.First && next >= whole.First {
+		next = tt.readSummed(periods.within(whole))
+	}
+	switch {
 	case next > periods.First:
 	case next >= t.ledger.floor && (next < whole.First || next > whole.Last):
 		tt.addPage(next, t.ledger.readKind(tt.ahead.source, next))
@@ -136,6 +150,12 @@ func (tt *trendBuilder) addPage(period roster.Period, p *page) {
 		step.add(totalsOf(rs[first:end], tt.stepping.Normal))
 		tt.fitPage(period, p.Rows[t.Kind], rs[first:end])
 	}
+	tt.addNotes(period, p, rs)
+}
+
+// addNotes adds all of a page but its rows. Those that pass the filter are rs.
+func (tt *trendBuilder) addNotes(period roster.Period, p *page, rs rows) {
+	t, step, start := &tt.tally, tt.step(period), tt.tally.ledger.plan.PeriodStart(period)
 	for i := range p.Notes {
 		n := &p.Notes[i]
 		switch taken, covered := t.covers(start, n.Key); {
@@ -195,7 +215,7 @@ func (tt *trendBuilder) trend() api.Trend {
 			figures[i] = [3]float64{found.lowest.Float(), math.Round(10*float64(found.sum)/float64(found.count)) / 100, found.highest.Float()}
 			step.Lowest, step.Mean, step.Highest = &figures[i][0], &figures[i][1], &figures[i][2]
 		}
-		t.From, t.To = roster.TimeOf(step.From.UTC()), roster.TimeOf(step.To.UTC())
+		t.From, t.To = query.Instant(step.From), query.Instant(step.To)
 		t.gaps, t.withheld, t.part.Silent, t.equivocator = found.gaps, found.withheld, found.silent, found.equivocator
 		step.Label, step.Reason = t.label()
 		if step.To >= trend.Started || i == len(tt.steps)-1 {

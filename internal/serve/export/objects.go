@@ -21,8 +21,8 @@ type objects struct {
 	// The last gap's band is kept likewise.
 	band     api.Band
 	bandText []byte
-	// minutes has the text of a time in each of the last few, since an answer's gaps begin and end in few of them.
-	minutes [16]struct {
+	// minutes has the text of a time in each of the last few, since an answer's gaps begin and end in few of them, and every subregion has the same steps.
+	minutes [64]struct {
 		began api.Time
 		text  [len("2006-01-02T15:04:05.000Z")]byte
 	}

@@ -11,24 +11,21 @@ import (
 // stepBytes is a little more than a step takes, unless it has a reason.
 const stepBytes = 352
 
-// SeriesJSON gives the same bytes as encoding/json, and a newline.
-func SeriesJSON(s *api.Series) ([]byte, error) {
+// SeriesJSON is like a Format, and gives the same bytes as encoding/json, and a newline.
+func SeriesJSON(buf []byte, s *api.Series, flush Flush) ([]byte, error) {
 	between, err := SeriesOutline(s)
 	if err != nil {
 		return nil, err
 	}
-	size := len(between[0])
+	p := &pieces{buf: append(buf, between[0]...), flush: flush}
 	for i, t := range s.Subregions {
-		size += len(t.Steps)*stepBytes + len(between[i+1])
-	}
-	buf := append(make([]byte, 0, size), between[0]...)
-	for i, t := range s.Subregions {
-		if buf, err = AppendSteps(buf, t.Steps); err != nil {
-			return nil, err
+		for j := 0; j < len(t.Steps) && p.pass(); j++ {
+			p.buf = append(p.appendStep(p.buf, &t.Steps[j]), ',')
 		}
-		buf = append(buf, between[i+1]...)
+		p.endList()
+		p.buf = append(p.buf, between[i+1]...)
 	}
-	return buf, nil
+	return p.buf, p.err
 }
 
 // SeriesOutline returns the text before each trend's steps, and that after the last one's.

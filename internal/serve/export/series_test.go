@@ -12,7 +12,7 @@ func TestASeriesIsWrittenAsTheStandardLibraryDoes(t *testing.T) {
 		Rate: &api.Rate{PerMinute: -0.0004, Margin: 12.5, From: 1e12}}}
 	series := &api.Series{Query: api.Question{Above: new(80.0)}, Subregions: []api.Trend{{Steps: []api.Step{}}, {Started: 1e12, Rate: &api.Rate{}, Steps: steps}}}
 	want, _ := json.Marshal(series)
-	if got, err := SeriesJSON(series); err != nil || string(got) != string(want)+"\n" {
+	if got, err := SeriesJSON(nil, series, nil); err != nil || string(got) != string(want)+"\n" {
 		t.Errorf("got  %s\nwant %s: %v", got, want, err)
 	}
 }

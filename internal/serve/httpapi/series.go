@@ -15,15 +15,15 @@ import (
 
 // About what a step takes of a core and of memory, until it is sent.
 const (
-	stepCost  = 3 * time.Microsecond
-	stepBytes = 700
+	stepCost  = 2 * time.Microsecond
+	stepBytes = 400
 )
 
 // fitHourCost is about what the rates take for an hour of one subregion that is not yet sealed.
-const fitHourCost = 400 * time.Microsecond
+const fitHourCost = 20 * time.Microsecond
 
-// lastRateCost is about what it takes to read one subregion's last rows again, for the rate at the end.
-const lastRateCost = 150 * time.Microsecond
+// lastRateCost is about what the rate at the end of one subregion's series takes. A present one is mostly at hand.
+const lastRateCost = 50 * time.Microsecond
 
 // sealedEndsCost is about what one subregion's first and last steps take if they are sealed, since those need their rows.
 const sealedEndsCost = 700 * time.Microsecond
@@ -56,11 +56,8 @@ func (s *Server) sendSeries(c *call, divided query.Series, checkWindow func() er
 		return err
 	}
 	series := divided.Answer(s.Plan, trends)
-	text, err := export.SeriesJSON(series) // stepBytes has room for it
-	if err != nil {
-		return err
-	}
-	return c.writeWhole(s.announceSeries(c, series), "application/json", text)
+	c.gzip.expectText()
+	return c.writePieces(s.announceSeries(c, series), "json", func(buf []byte, flush export.Flush) ([]byte, error) { return export.SeriesJSON(buf, series, flush) })
 }
 
 // announceSeries sets the headers that go with a series, and returns its status.
