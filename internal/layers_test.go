@@ -19,9 +19,8 @@ var layers = []string{
 
 // upward lists the imports that still run against that order. The list may only shrink.
 var upward = map[string][]string{
-	"ledger":       {"alarm", "alarm/danger"},
 	"ledger/kept":  {"alarm"},
-	"ledger/proof": {"alarm", "serve/export"},
+	"ledger/proof": {"serve/export"},
 	"alarm/watch":  {"shard/clock", "shard/detect", "shard/view"},
 }
 

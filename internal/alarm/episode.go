@@ -5,16 +5,13 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
-// Doubt is the times of the readings that an alarm covers, both ends included.
-type Doubt struct {
-	Cause        string
-	Since, Until roster.Time
-	Reason       string
-}
+// Doubt is the times of the readings that an alarm covers.
+type Doubt = availability.Doubt
 
 // Episode is one subregion's alarm of one kind, from opening to closing. An incident has one
 // or more.
@@ -176,14 +173,14 @@ func (e *Episode) raise(ev *Event) {
 		e.Reason = ev.Reason + e.lastCluster()
 	}
 	if ev.Kind == api.Misbehaviour {
-		e.doubt(Doubt{ev.Cause, ev.Since, cmp.Or(ev.Until, roster.Never), ev.Reason})
+		e.doubt(Doubt{Cause: ev.Cause, Since: ev.Since, Until: cmp.Or(ev.Until, roster.Never), Reason: ev.Reason})
 	}
 }
 
 func (e *Episode) doubt(doubt Doubt) {
 	for i := range e.Doubts {
 		if d := &e.Doubts[i]; d.Cause == doubt.Cause && d.Since <= doubt.Until && doubt.Since <= d.Until {
-			*d = Doubt{d.Cause, min(d.Since, doubt.Since), max(d.Until, doubt.Until), doubt.Reason}
+			d.Since, d.Until, d.Reason = min(d.Since, doubt.Since), max(d.Until, doubt.Until), doubt.Reason
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package alarm
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -93,6 +94,16 @@ func (l *Log) Add(e Event) *Event {
 		l.round = max(l.round, e.Round)
 	}
 	return &e
+}
+
+// Copy returns a log with the same events, and nothing said. The two can then be used and added to at the same time.
+func (l *Log) Copy() *Log {
+	c := NewLog(l.subregion)
+	c.episodes = l.Episodes()
+	c.open, c.doubts, c.latest = l.open, l.doubts, l.latest
+	c.events, c.asking, c.round = slices.Clip(l.events), slices.Clip(l.asking), l.round
+	c.moved, c.withdrawn = maps.Clone(l.moved), maps.Clone(l.withdrawn)
+	return c
 }
 
 func (l *Log) shared(cause string) string {

@@ -100,6 +100,7 @@ func (l *Ledger) adoptAllNew(id segment.ID, seg *segment.Segment, index []disk.C
 		gained[n.Slot.Period-id.First] = gained[n.Slot.Period-id.First] || l.concerns(n.Slot)
 	}
 	for period := id.First; period <= id.Last; period++ {
+		l.touch(s, period)
 		if l.dropExcerpts(s, period); how.Unjudged && gained[period-id.First] {
 			l.arrived(s, period)
 		}
@@ -146,6 +147,7 @@ func (l *Ledger) adoptPage(s int, period roster.Period, brought, all *page) (new
 	known := l.read(s, period)
 	news = brought.without(l.plan, known)
 	l.dropExcerpts(s, period)
+	l.touch(s, period)
 	switch {
 	case known.shared:
 	case known.without(l.plan, all).empty():

@@ -28,6 +28,7 @@ func (l *Ledger) ForgetFarAhead(agreed roster.Time) {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.touchAll()
 	for s := range l.paged.All {
 		sub := l.subregion(s)
 		if sub.Paged.endAt(last) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm/danger"
+	"example.com/levee/internal/ledger/observed"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -141,7 +141,7 @@ func (l *Ledger) adds(d *report.Digest) bool {
 
 // eachCarried visits those of a subregion and kind, taken in from < time <= to, that still add something.
 func (l *Ledger) eachCarried(s int, kind roster.Kind, from, to roster.Time, visit func(d report.Digest, taken roster.Time)) {
-	for _, digests := range l.carriedIn(s, run{max(l.floor, l.plan.PeriodAt(from)), l.plan.PeriodAt(to)}) {
+	for _, digests := range l.carriedIn(s, run{max(l.floor, l.plan.PeriodAt(from+1)), l.plan.PeriodAt(to)}) {
 		for _, d := range digests {
 			if taken := l.plan.TimeOf(d.Slot); l.plan.Kind(d.Sensor) == kind && from < taken && taken <= to && l.adds(&d) {
 				visit(d, taken)
@@ -180,21 +180,18 @@ func (t *partBuilder) listCarried(d *carriedEntry) {
 }
 
 // appendCarried is AppendHeard for the slots that were only carried. Their sensors have been out of sight,
-// so they are placed only if they cannot have gone far. The subregion's other unheard slots are shared out among them.
-func (l *Ledger) appendCarried(all []danger.Reading, s int, kind roster.Kind, from, to roster.Time) []danger.Reading {
+// so they are placed only if they cannot have gone far.
+func (l *Ledger) appendCarried(all []observed.Reading, s int, kind roster.Kind, from, to roster.Time) []observed.Reading {
 	first, places := len(all), locator{Ledger: l}
 	l.eachCarried(s, kind, from, to, func(d report.Digest, taken roster.Time) {
 		if !l.heardOf(d.Slot) && (len(all) == first || all[len(all)-1].Taken != taken || all[len(all)-1].Sensor != d.Sensor) {
-			reading := danger.Reading{Taken: taken, Sensor: d.Sensor, Value: l.plan.Scales[kind].Range(d.Band), Carried: true}
+			reading := observed.Reading{Taken: taken, Sensor: d.Sensor, Value: l.plan.Scales[kind].Range(d.Band), Carried: true}
 			if km := places.stillNear(d.Slot); km != nil {
 				reading.X, reading.Placed = l.plan.Cell(s, *km), true
 			}
 			all = append(all, reading)
 		}
 	})
-	if len(all) > first {
-		l.countUnheard(all, s, kind, from, Outage{})
-	}
 	return all
 }
 
@@ -204,38 +201,6 @@ type Outage struct {
 	Dead map[roster.SensorID]bool
 	// Began is when its node went down, or 0.
 	Began roster.Time
-}
-
-// CountUnheard sets Among anew, in the part of what AppendHeard gave that is after some time. It must have a carried reading.
-func (l *Ledger) CountUnheard(window []danger.Reading, s int, kind roster.Kind, from roster.Time, o Outage) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	l.countUnheard(window, s, kind, from, o)
-}
-
-// countUnheard has each carried reading bring those since the one before, so any part of a long
-// window has its own. Digests are still on their way for the time after the newest.
-func (l *Ledger) countUnheard(all []danger.Reading, s int, kind roster.Kind, from roster.Time, o Outage) {
-	logged, newest := make([]roster.Time, 0, 512), roster.Time(0)
-	for i := range all {
-		if all[i].Carried {
-			newest = all[i].Taken
-		} else if all[i].Taken > from && !o.Dead[all[i].Sensor] { // only the living are counted, on both sides
-			logged = append(logged, all[i].Taken)
-		}
-	}
-	slices.Sort(logged)
-	carried, unheard, inService := 0, 0, l.expectedIn(o, s, l.plan.PeriodAt(newest))[kind]
-	for i := range all {
-		reading := &all[i]
-		if !reading.Carried {
-			continue
-		}
-		carried++
-		heard, _ := slices.BinarySearch(logged, reading.Taken+1)
-		sofar := max(0, int(danger.UsualOf(l.plan, inService, reading.Taken.Sub(max(from, l.plan.StartOf(s)))))-heard-carried)
-		reading.Among, unheard = int32(sofar-unheard), sofar
-	}
 }
 
 // LastCarried returns when the newest reading was taken that is known of a subregion only by being carried, or 0.

@@ -74,6 +74,7 @@ func (l *Ledger) carriedIn(s int, periods run) iter.Seq2[roster.Period, []report
 
 // setCarried replaces a page's digests. The caller holds the write lock.
 func (l *Ledger) setCarried(s int, period roster.Period, digests []report.Digest) {
+	l.touch(s, period)
 	sub := l.subregion(s)
 	if !sub.carried.held[period].dirty {
 		l.dirtyPages++

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/ledger/query"
@@ -99,6 +100,13 @@ func TestOnlyOwedSlotsAreOwed(t *testing.T) {
 	}
 }
 
+// amongTheUnheard returns subregion 2's pressures of periods 5 and 6, as they are judged in an outage.
+func (a *account) amongTheUnheard() []danger.Reading {
+	from := a.plan.PeriodStart(5) - 1
+	outage := danger.Outage{Sensors: a.ExpectedIn(ledger.Outage{}, 2, 6)[roster.Pressure]}
+	return outage.Marked(a.plan, a.AppendHeard(nil, 2, roster.Pressure, from, a.plan.PeriodStart(7)-1), from)
+}
+
 // Counted alone, a few carried readings would be all of their subregion's.
 func TestCarriedReadingsBringTheUnheardWithThem(t *testing.T) {
 	a := newAccount(t)
@@ -106,7 +114,7 @@ func TestCarriedReadingsBringTheUnheardWithThem(t *testing.T) {
 		a.carry(reading(a.id+1+2*i, 5, 2, 900))
 		a.carry(reading(a.id+1+2*i, 6, 2, 900))
 	}
-	heard, among := a.AppendHeard(nil, 2, roster.Pressure, a.plan.PeriodStart(5)-1, a.plan.PeriodStart(7)-1), 0
+	heard, among := a.amongTheUnheard(), 0
 	for _, r := range heard {
 		among += int(r.Among)
 	}
@@ -130,7 +138,7 @@ func TestCarriedReadingsBringNoRetiredSensorsWithThem(t *testing.T) {
 			}
 		}
 		among := 0
-		for _, r := range a.AppendHeard(nil, 2, roster.Pressure, a.plan.PeriodStart(5)-1, a.plan.PeriodStart(7)-1) {
+		for _, r := range a.amongTheUnheard() {
 			among += int(r.Among)
 		}
 		if among != 0 {
@@ -155,7 +163,7 @@ func TestASpareTakesARetiredSensorsPlaceAmongTheUnheard(t *testing.T) {
 				retired--
 			}
 		}
-		for _, r := range a.AppendHeard(nil, 2, roster.Pressure, a.plan.PeriodStart(5)-1, a.plan.PeriodStart(7)-1) {
+		for _, r := range a.amongTheUnheard() {
 			others += int(r.Among)
 		}
 		return others

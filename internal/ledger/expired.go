@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/internal/alarm/danger"
+	"example.com/levee/internal/ledger/observed"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/report"
@@ -27,9 +27,9 @@ const (
 
 // expiredReadings are one owned subregion's. They have a key of their own, since they are many and seldom change.
 type expiredReadings struct {
-	Queue []danger.Reading `cbor:",omitempty"`
+	Queue []observed.Reading `cbor:",omitempty"`
 	// Remembered has one for each slot that has left the queue, the last of them at Judged.
-	Remembered []danger.Reading `cbor:",omitempty"`
+	Remembered []observed.Reading `cbor:",omitempty"`
 	Judged     roster.Time
 	dirty      bool
 }
@@ -55,21 +55,21 @@ func (l *Ledger) saveExpired(changes []disk.Change, s int) []disk.Change {
 }
 
 // queueExpired takes a reading of an owned subregion.
-func (l *Ledger) queueExpired(s int, h danger.Reading) {
+func (l *Ledger) queueExpired(s int, h observed.Reading) {
 	if x := &l.subregion(s).expired; len(x.Queue) < longQueue || len(x.Queue) < 2*longQueue && l.Alarming(h) {
 		x.Queue, x.dirty = append(x.Queue, h), true
 	}
 }
 
 // Alarming reports whether a reading is beyond the alarm limits.
-func (l *Ledger) Alarming(h danger.Reading) bool {
+func (l *Ledger) Alarming(h observed.Reading) bool {
 	return !l.plan.Scale(h.Sensor).Normal.Overlaps(h.Value)
 }
 
 // arrivedExpired queues a reading that has just come, if it is from before the floor.
 func (l *Ledger) arrivedExpired(h *report.Header) {
 	if h.Period < l.floor && l.owned.Contains(h.Subregion) {
-		l.queueExpired(h.Subregion, danger.Reading{Taken: l.plan.TimeOf(h.Slot), Sensor: h.Sensor, Value: roster.Range{Min: h.Value, Max: h.Value}, X: h.X, Placed: true})
+		l.queueExpired(h.Subregion, observed.Reading{Taken: l.plan.TimeOf(h.Slot), Sensor: h.Sensor, Value: roster.Range{Min: h.Value, Max: h.Value}, X: h.X, Placed: true})
 	}
 }
 
@@ -83,7 +83,7 @@ func (l *Ledger) QueueUnjudged(floor roster.Period) {
 			for p, _, found := l.Listed(d, s, l.floor, floor-1); found && len(x.Queue) < 2*longQueue; p, _, found = l.Listed(d, s, p+1, floor-1) {
 				for kind := range roster.Kind(roster.Kinds) {
 					for _, h := range l.AppendHeard(nil, s, kind, l.plan.PeriodStart(p)-1, l.plan.PeriodStart(p+1)-1) {
-						h.Carried, h.Among = false, 0 // the caller allows for all the unheard
+						h.Carried = false // the caller allows for all the unheard
 						l.queueExpired(s, h)
 					}
 				}
@@ -105,9 +105,9 @@ func (l *Ledger) NextExpired(s int) (_ roster.Period, found bool) {
 }
 
 // TakeExpired takes the readings of some periods out of that queue, and remembers them.
-func (l *Ledger) TakeExpired(now roster.Time, s int, first, last roster.Period) (taken []danger.Reading) {
+func (l *Ledger) TakeExpired(now roster.Time, s int, first, last roster.Period) (taken []observed.Reading) {
 	x := &l.subregion(s).expired
-	var left []danger.Reading
+	var left []observed.Reading
 	for _, h := range x.Queue {
 		if p := l.plan.PeriodAt(h.Taken); p < first || p > last {
 			left = append(left, h)
@@ -120,20 +120,20 @@ func (l *Ledger) TakeExpired(now roster.Time, s int, first, last roster.Period) 
 }
 
 // remember adds to some readings. To make room, it forgets the calm ones, and all if that is not enough.
-func (l *Ledger) remember(old, more []danger.Reading) []danger.Reading {
+func (l *Ledger) remember(old, more []observed.Reading) []observed.Reading {
 	if len(old) > mostRemembered {
-		if old = slices.DeleteFunc(old, func(h danger.Reading) bool { return !l.Alarming(h) }); len(old) > mostRemembered/2 {
+		if old = slices.DeleteFunc(old, func(h observed.Reading) bool { return !l.Alarming(h) }); len(old) > mostRemembered/2 {
 			old = nil
 		}
 	}
-	slotOf := func(h danger.Reading) roster.Slot {
+	slotOf := func(h observed.Reading) roster.Slot {
 		return roster.Slot{Sensor: h.Sensor, Period: l.plan.PeriodAt(h.Taken)}
 	}
 	newest := map[roster.Slot]int{}
 	for i, h := range more {
 		newest[slotOf(h)] = i
 	}
-	old = slices.DeleteFunc(old, func(h danger.Reading) bool { _, replaced := newest[slotOf(h)]; return replaced })
+	old = slices.DeleteFunc(old, func(h observed.Reading) bool { _, replaced := newest[slotOf(h)]; return replaced })
 	for _, i := range slices.Sorted(maps.Values(newest)) {
 		old = append(old, more[i])
 	}
@@ -141,7 +141,9 @@ func (l *Ledger) remember(old, more []danger.Reading) []danger.Reading {
 }
 
 // RememberedExpired returns the readings that have been taken from an owned subregion's queue. They must not be changed.
-func (l *Ledger) RememberedExpired(s int) []danger.Reading { return l.subregion(s).expired.Remembered }
+func (l *Ledger) RememberedExpired(s int) []observed.Reading {
+	return l.subregion(s).expired.Remembered
+}
 
 // ForgetExpired lets those go once their backlog has long been over.
 func (l *Ledger) ForgetExpired(now roster.Time, s int) {

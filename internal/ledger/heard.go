@@ -1,23 +1,23 @@
 package ledger
 
 import (
-	"example.com/levee/internal/alarm/danger"
+	"example.com/levee/internal/ledger/observed"
 	"example.com/levee/internal/proto/roster"
 )
 
 // AppendHeard appends all that is known of one kind's readings in subregion s,
 // in from < time <= to. A slot counts once, however many versions it has, and not at all after its sensor's revocation.
-func (l *Ledger) AppendHeard(all []danger.Reading, s int, kind roster.Kind, from, to roster.Time) []danger.Reading {
+func (l *Ledger) AppendHeard(all []observed.Reading, s int, kind roster.Kind, from, to roster.Time) []observed.Reading {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	places := locator{Ledger: l}
-	for period := max(l.floor, l.plan.PeriodAt(from)); period <= l.plan.PeriodAt(to); period++ {
+	for period := max(l.floor, l.plan.PeriodAt(from+1)); period <= l.plan.PeriodAt(to); period++ {
 		p, start := places.page(s, period), l.plan.PeriodStart(period)
 		rs := p.Rows[kind]
 		for i, r := range rs {
 			taken := r.key().taken(start)
 			if from < taken && taken <= to && (i == 0 || rs[i-1].key() != r.key()) && !l.lockedOut(roster.Slot{Sensor: r.key().sensor(), Period: period}) {
-				all = append(all, danger.Reading{Taken: taken, Sensor: r.key().sensor(), Value: roster.Range{Min: r.value(), Max: r.value()}, X: r.x(), Placed: true})
+				all = append(all, observed.Reading{Taken: taken, Sensor: r.key().sensor(), Value: roster.Range{Min: r.value(), Max: r.value()}, X: r.x(), Placed: true})
 			}
 		}
 		for i := range p.Notes {
@@ -31,7 +31,7 @@ func (l *Ledger) AppendHeard(all []danger.Reading, s int, kind roster.Kind, from
 			if !l.concerns(slot) || l.lockedOut(slot) {
 				continue
 			}
-			reading := danger.Reading{Taken: taken, Sensor: id, Value: l.plan.Scales[kind].Range(p.Notes[i].Band)}
+			reading := observed.Reading{Taken: taken, Sensor: id, Value: l.plan.Scales[kind].Range(p.Notes[i].Band)}
 			if km := places.lastKnown(slot); km != nil {
 				reading.X, reading.Placed = l.plan.Cell(s, *km), true
 			}

@@ -43,10 +43,12 @@ func (l *Ledger) Expected(s int, p roster.Period, dead map[roster.SensorID]bool)
 	return l.headcount(s, p, dead).expected
 }
 
-// expectedIn is Expected in an outage. More walk out of a dense subregion than into it, so those that were there as it began
+// ExpectedIn is Expected in an outage. More walk out of a dense subregion than into it, so those that were there as it began
 // count instead, if they differ by more than chance. A later count would be too low: those that walk out are heard, and those that walk in are not.
 // One that has filled up counts no more than the densest nearby, since sensors that walk into an earlier outage stay last heard there.
-func (l *Ledger) expectedIn(o Outage, s int, p roster.Period) [roster.Kinds]int {
+func (l *Ledger) ExpectedIn(o Outage, s int, p roster.Period) [roster.Kinds]int {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
 	expected, visitors := l.headcount(s, p, o.Dead).expected, l.plan.Around(s)
 	if o.Began <= l.plan.StartOf(s) || !l.homes.Contains(visitors.First) || !l.homes.Contains(visitors.Last) {
 		return expected

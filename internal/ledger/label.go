@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/roster"
@@ -20,7 +19,7 @@ const (
 )
 
 // doubt returns a misbehaviour alarm's Doubt that covers any time from first to last, or nil.
-func (t *partBuilder) doubt(first, last roster.Time) *alarm.Doubt {
+func (t *partBuilder) doubt(first, last roster.Time) *availability.Doubt {
 	for i := range t.Doubts {
 		if d := &t.Doubts[i]; d.Since <= last && first <= d.Until {
 			return d

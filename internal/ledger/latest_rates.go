@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/ledger/latest"
+	"example.com/levee/internal/ledger/observed"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/ledger/rate"
 	"example.com/levee/internal/proto/roster"
@@ -108,7 +108,7 @@ func (pr *placeRater) addPeriod(where source, period roster.Period, rs rows) {
 	from, to := max(pr.from, start-1), min(pr.to, pr.plan.PeriodStart(period+1)-1)
 	window := partBuilder{ledger: pr.Ledger}
 	rs = rs[window.upTo(rs, start, from):window.upTo(rs, start, to)]
-	if 2*float64(len(rs)) < danger.UsualOf(pr.plan, pr.inService, to.Sub(from)) {
+	if 2*float64(len(rs)) < observed.UsualOf(pr.plan, pr.inService, to.Sub(from)) {
 		pr.thin = append(pr.thin, thinPeriod{period, slices.Clone(rs), pr.plan.PeriodAt(to.Add(time.Millisecond)) > period})
 		return
 	}

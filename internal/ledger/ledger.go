@@ -73,6 +73,8 @@ type Ledger struct {
 	kept map[roster.SensorID][]fix
 	// recorded has each sensor's places that are on record, in order. The office logs hold them, and no checkpoint.
 	recorded map[roster.SensorID][]fix
+	// touchesOfAll counts the changes that may bear on any page.
+	touchesOfAll uint32
 	// dirtyPages counts the pages changed since the last checkpoint.
 	dirtyPages int
 	// staged are changes that must reach the disk with the next checkpoint.
@@ -106,6 +108,8 @@ type subregionState struct {
 	// km has Plan.KM for each X. It lies in places.
 	km     *[256]float64
 	places *excerpt.Places
+	// touches are for stamps.
+	touches touches
 	saved
 	expired expiredReadings
 	// index has an entry for each home sensor, by kind. It is derived from Tracks and orders,
@@ -299,6 +303,7 @@ func (l *Ledger) Expire(horizon roster.Time) {
 	defer l.mu.Unlock()
 	intervalEnded := floor/l.plan.IntervalPeriods() > l.floor/l.plan.IntervalPeriods()
 	changes := append(l.keepBefore(floor), disk.Change{Key: floorKey, Value: binary.BigEndian.AppendUint32(nil, uint32(floor))})
+	l.touchExpiring(floor)
 	l.floor = floor
 	for s := range l.paged.All {
 		sub := l.subregion(s)

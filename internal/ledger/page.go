@@ -189,6 +189,7 @@ func (l *Ledger) edit(s int, period roster.Period) *page {
 func (l *Ledger) editFound(s int, period roster.Period, p *page) *page {
 	l.dropExcerpts(s, period)
 	p.sheets.drop()
+	l.touch(s, period)
 	if !p.dirty {
 		if p.shared {
 			p = p.clone()

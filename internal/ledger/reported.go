@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"example.com/levee/internal/ledger/observed"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -69,6 +70,13 @@ func (l *Ledger) owing(yield func(*subregionState, *sensorIndex) bool) {
 func (l *Ledger) Beyond(id roster.SensorID, t roster.Time) bool {
 	home, member := l.plan.Home(id)
 	return l.homes.Contains(home) && !l.Revoked(id) && l.lastReported(id, l.subregion(home).Tracks[member]) > t
+}
+
+// WithoutBeyond returns a copy of some readings, without those of the sensors that are Beyond a time. It may overlap anything.
+func (l *Ledger) WithoutBeyond(readings []observed.Reading, t roster.Time) []observed.Reading {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return slices.DeleteFunc(slices.Clone(readings), func(h observed.Reading) bool { return l.Beyond(h.Sensor, t) })
 }
 
 // MostBeyond is Beyond for most of an owned subregion's own sensors in service.

@@ -22,6 +22,7 @@ func (l *Ledger) Revoke(r revision.Revocation) {
 	}
 	l.revoked[r.Sensor] = append(l.revoked[r.Sensor], r)
 	l.revocations++
+	l.touchAll()
 	l.mu.Unlock()
 	l.Obey(Order{Sensor: r.Sensor, Verb: Revoke, First: r.First})
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/proto/roster"
 )
@@ -11,7 +10,7 @@ import (
 type Standing struct {
 	Facts availability.Facts
 	// Doubts are the intervals that misbehaviour alarms cover.
-	Doubts []alarm.Doubt
+	Doubts []availability.Doubt
 	// Overdue is lag before now, or 0. While storage is not available, no later slot is
 	// a gap: another replica may have set the watermark by readings that this one cannot fetch.
 	Overdue roster.Time

@@ -44,6 +44,8 @@ type Case struct {
 	// Heard returns the readings of the rule's measure in from < time <= to, oldest first. They are the
 	// subregion's own for a side of 0, and otherwise a neighbour's. Nobody changes them.
 	Heard func(side int, from, to roster.Time) []Reading
+	// Tallies, unless they are nil, have the same readings as Heard. They only save time.
+	Tallies *Tallies
 	// Beyond returns those across the borders that count towards this danger's growth. It may be nil.
 	Beyond func(from, to roster.Time) []Reading
 	// Rules are those in force in the subregion. A calm is one of them all.
@@ -77,8 +79,7 @@ func (s Span) Has(t roster.Time) bool { return s.From <= t && t <= s.To }
 // every yields the times in the span that are multiples of some length.
 func (s Span) every(d time.Duration) iter.Seq[roster.Time] {
 	return func(yield func(roster.Time) bool) {
-		step := roster.Time(d)
-		for t := (s.From + step - 1) / step * step; t <= s.To; t += step {
+		for t := roundUp(s.From, d); t <= s.To; t = t.Add(d) {
 			if !yield(t) {
 				return
 			}
@@ -92,15 +93,20 @@ func (s Span) Around(remind time.Duration) Span { return s.Widen(overdue(remind)
 // overdue returns how long after an ask a reminder is still known for one. A backlog's may be found well after it fell due.
 func overdue(remind time.Duration) time.Duration { return 2*remind + 30*time.Minute }
 
-// Uncovered returns the asks that a rule must make for the windows that end in from < time <= to. It reads no clock, keeps
-// nothing, and does not know whether a reading is late. Given its own asks as well, it returns none. unsure is as for Spells.
+// Uncovered returns the asks that a rule must make for the windows that end in from < time <= to. It reads no clock,
+// and does not know whether a reading is late. Given its own asks as well, it returns none. unsure is as for Spells.
 func (r *Rule) Uncovered(c Case, from, to roster.Time) (asks []Ask, unsure bool) {
 	t := r.try(c, Span{from, to})
+	for side := -1; side <= 1; side++ {
+		t.uncounted(side, to-1, to) // which tells the memory what has changed
+	}
+	t.past.forgetChanged()
 	// Most windows have too few readings beyond the limit to be worth a look.
-	var beyond []roster.Time
-	for _, h := range c.Heard(0, from.Add(-r.Window()), to) {
-		if r.tallyOf(&h).beyond > 0 {
-			beyond = append(beyond, h.Taken)
+	heard := t.uncounted(0, from.Add(-r.Window()), to)
+	beyond := make([]roster.Time, 0, len(heard))
+	for i := range heard {
+		if r.isBeyond(&heard[i]) {
+			beyond = append(beyond, heard[i].Taken)
 		}
 	}
 	upTo := func(t roster.Time) int32 {
@@ -113,7 +119,7 @@ func (r *Rule) Uncovered(c Case, from, to roster.Time) (asks []Ask, unsure bool)
 		end = min(to, end-end%step+step)
 		var ask *Ask
 		mayMeet, doubt := r.Rise != nil || r.reachable(upTo(end)-upTo(end.Add(-r.Window()))), false
-		if mayMeet {
+		if mayMeet && end > t.coveredUntil {
 			ask, doubt = t.met(end)
 		}
 		if unsure = unsure || doubt; ask == nil && (mayMeet || t.stood(end)) && (end == to || before/roster.Time(growthEvery) != end/roster.Time(growthEvery)) {
@@ -143,10 +149,14 @@ type trial struct {
 	lenient bool
 	grid    grid
 	runs    *strips
-	// These keep what showedRule, stirringAt and profileAt have found.
-	metAt    map[roster.Time]bool
-	stirring map[ruleAt]uint64
-	profiles map[roster.Time]*profile
+	past    *memory
+	// These keep what showedRule, heights, highestAt and profileAt have found.
+	showed    map[roster.Time]bool
+	heightsAt map[roster.Time][]Reading
+	highest   map[roster.Time][]int
+	profiles  map[roster.Time]*profile
+	// stride has been tried for the windows up to strodeUntil, and has found that none up to coveredUntil asks.
+	strodeUntil, coveredUntil roster.Time
 	// continued has each ask's strips that are still in its spell, at the step that ends at continuedAt.
 	continued   []uint64
 	continuedAt roster.Time
@@ -154,7 +164,10 @@ type trial struct {
 
 func (r *Rule) try(c Case, ends Span) *trial {
 	t := &trial{Rule: r, Case: c, ends: ends, memory: memoryOf(c.Plan, r.Threshold), grid: gridOf(c.Plan),
-		metAt: map[roster.Time]bool{}, stirring: map[ruleAt]uint64{}, profiles: map[roster.Time]*profile{}}
+		showed: map[roster.Time]bool{}, heightsAt: map[roster.Time][]Reading{}, highest: map[roster.Time][]int{}, profiles: map[roster.Time]*profile{}}
+	if t.past = newMemory(); c.Tallies != nil {
+		t.past = c.Tallies.seriesOf(c.Subregion, r.Measures).memory
+	}
 	for _, a := range c.Asks {
 		if SameClass(a.Rule, r.Threshold) && ends.Widen(c.Remind).Has(a.At) {
 			t.asks = append(t.asks, a)
@@ -188,7 +201,7 @@ func (t *trial) inForce(end roster.Time) iter.Seq2[*Ask, uint64] {
 	}
 	// The windows that have only a lost network's last readings are no news.
 	resumed := end > t.Restored && slices.ContainsFunc(t.asks, func(a Ask) bool { return a.At < t.Restored }) &&
-		len(t.Heard(0, max(t.Restored, end.Add(-t.memory)), end)) > 0
+		len(t.uncounted(0, max(t.Restored, end.Add(-t.memory)), end)) > 0
 	return func(yield func(*Ask, uint64) bool) {
 		for i := range t.asks {
 			a := &t.asks[i]
@@ -199,11 +212,30 @@ func (t *trial) inForce(end roster.Time) iter.Seq2[*Ask, uint64] {
 	}
 }
 
-// Beside returns the Neighbour for a rule's window with some end.
-func (c Case) Beside(r *Rule) func(end roster.Time) Neighbour {
-	return func(end roster.Time) Neighbour {
-		return func(side int) []Reading { return c.Heard(side, end.Add(-r.Window()), end) }
+// tallyFor counts a rule's window with some end, on one side. It is good until the next call for that side.
+func (c *Case) tallyFor(r *Rule, side int, end roster.Time) *Tally {
+	if c.Tallies == nil {
+		return r.tally(c.Heard(side, end.Add(-r.Window()), end))
 	}
+	return c.Tallies.Tally(c.Subregion+side, r, end)
+}
+
+func (c *Case) besideFor(r *Rule, end roster.Time) Beside {
+	return func(side int) *Tally { return c.tallyFor(r, side, end) }
+}
+
+// uncounted is Heard for a caller that needs neither Among nor Stray.
+func (t *trial) uncounted(side int, from, to roster.Time) []Reading {
+	if t.Tallies == nil {
+		return t.Heard(side, from, to)
+	}
+	return t.Tallies.Readings(t.Subregion+side, t.Measures, from, to)
+}
+
+// metAt is counts for the whole window with some end, whatever has been asked.
+func (t *trial) metAt(end roster.Time, atLeast int) bool {
+	met, _ := t.countsBy(t.tallyFor(t.Rule, 0, end), end, atLeast, t.beside(end))
+	return met
 }
 
 func (t *trial) stood(end roster.Time) bool {
@@ -212,17 +244,16 @@ func (t *trial) stood(end roster.Time) bool {
 
 func (t *trial) window(end roster.Time) []Reading { return t.Heard(0, end.Add(-t.Window()), end) }
 
-func (t *trial) beside(end roster.Time) Neighbour { return t.Beside(t.Rule)(end) }
+func (t *trial) beside(end roster.Time) Beside { return t.besideFor(t.Rule, end) }
 
 // met returns an ask if the readings that are not covered meet the rule, in the window with some end.
 func (t *trial) met(end roster.Time) (_ *Ask, unsure bool) {
-	if t.runs == nil { // the spells cost more than this
-		if met, _ := t.counts(t.window(end), end, 0, t.beside(end)); !met {
-			return nil, false
-		}
+	if !t.metAt(end, 0) {
+		return nil, false
 	}
 	rest, covered := t.rest(end)
 	if met, unsure := t.counts(rest, end, t.AtLeast, t.beside(end)); !met {
+		t.stride(rest, end)
 		return nil, unsure
 	}
 	ask := &Ask{}
@@ -230,6 +261,23 @@ func (t *trial) met(end roster.Time) (_ *Ask, unsure bool) {
 	t.explain(ask, rest, end)
 	ask.Strips |= covered // so that a danger has one reminder
 	return ask, false
+}
+
+// strideAtMost is less than it takes for a cover to be lost and regained. A calm, a break or a reminder ends it for good, and a flare for minutes.
+const strideAtMost = 30 * time.Second
+
+// stride passes over the next windows, if too few readings are uncovered, in this one and the last of them together, for any to meet the rule.
+func (t *trial) stride(rest []Reading, end roster.Time) {
+	ahead := min(t.ends.To, end.Add(min(t.Window(), strideAtMost)))
+	if t.Rise != nil || end < t.strodeUntil || ahead.Sub(end) <= t.Step() {
+		return
+	}
+	later, _ := t.rest(ahead)
+	both := t.tally(rest)
+	both.add(t.Rule, later, +1)
+	if t.strodeUntil = ahead; !t.reachable(t.mostBeyond(both)) {
+		t.coveredUntil = ahead
+	}
 }
 
 // Answers reports whether one who is shown this ask need not be shown another, which a second replica made about the same time.

@@ -7,18 +7,30 @@ import (
 // Neighbour returns the readings of a window in the next subregion: west for a side of -1, east for +1.
 type Neighbour func(side int) []Reading
 
+// Beside is Neighbour for windows that have been counted against a rule's limit.
+type Beside func(side int) *Tally
+
 // MetWith is Met, but also tries the lengths that lie across the subregion's borders, so that
 // a boil there is judged whole. Such a length counts for the side that has at least half
 // of its readings beyond the limit, so a flood next door does not spread its alarm. If the other
 // side's rules might pass it over, it counts here too, given half of the rule's count.
 func (r *Rule) MetWith(readings []Reading, neighbour Neighbour) bool {
-	if r.Met(readings) {
+	return r.MetBy(r.tally(readings), r.tallying(neighbour))
+}
+
+func (r *Rule) tallying(neighbour Neighbour) Beside {
+	return func(side int) *Tally { return r.tally(neighbour(side)) }
+}
+
+// MetBy is MetWith for windows that have been counted against the rule's limit.
+func (r *Rule) MetBy(t *Tally, beside Beside) bool {
+	if r.met(t) {
 		return true
 	}
-	if r.span == 0 || !r.reachable(r.tally(readings).beyond) {
+	if r.span == 0 || !r.reachable(t.total.beyond) {
 		return false
 	}
-	return r.across(readings, neighbour, -1) || r.across(readings, neighbour, +1)
+	return r.across(t, beside, -1) || r.across(t, beside, +1)
 }
 
 // reachable reports whether so many of a subregion's own readings beyond the limit can meet the rule.
@@ -29,39 +41,60 @@ func (r *Rule) reachable(beyond int32) bool {
 	return int(beyond) >= r.Count
 }
 
-func (r *Rule) across(readings []Reading, neighbour Neighbour, side int) bool {
-	own := r.fromBorder(readings, side)
-	if !r.reachable(own[min(r.span-1, cells)].beyond + r.loose(readings)) {
+func (r *Rule) across(t *Tally, beside Beside, side int) bool {
+	own := r.fromBorder(t, side)
+	if !r.reachable(own[min(r.span-1, cells)].beyond + t.loose()) {
 		return false
 	}
-	beside := neighbour(side)
-	if r.meet(own, r.fromBorder(beside, -side), side) || r.mayCrowdAcross(readings, beside, side) {
+	other := beside(side)
+	far := r.fromBorder(other, -side)
+	if int(own[r.cells].beyond+t.loose()+far[r.cells].beyond+other.loose()) < r.Count {
+		return false
+	}
+	if r.meet(own, far, side) || r.mayCrowdAcross(t, other, side) {
 		return true
 	}
-	return r.fewCarried(readings, beside) && r.meet(r.fromBorder(logged(readings), side), r.fromBorder(logged(beside), -side), side)
+	return int(own[r.cells].beyond+far[r.cells].beyond) >= r.Count && fewCarried(t, other) &&
+		r.meet(r.fromBorder(t.logged(), side), r.fromBorder(other.logged(), -side), side)
 }
 
 // Reaches reports whether a subregion has enough readings beyond the limit near one border, for a length across it to be its own.
 func (r *Rule) Reaches(readings []Reading, side int) bool {
-	return r.span > 0 && r.reachable(r.fromBorder(readings, side)[min(r.span-1, cells)].beyond)
+	var near int32
+	for i := 0; r.span > 0 && i < len(readings) && !r.reachable(near); i++ {
+		if r.adjoins(&readings[i], side) {
+			near++
+		}
+	}
+	return r.span > 0 && r.reachable(near)
 }
 
 // Adjoining returns a copy of those of the other side's readings that are beyond the limit, and can lie in such a length.
-func (r *Rule) Adjoining(beside []Reading, side int) (near []Reading) {
+func (r *Rule) Adjoining(beside []Reading, side int) []Reading {
+	near := make([]Reading, 0, len(beside)*r.cells/cells+16)
 	for i := range beside {
-		h, depth := &beside[i], int(beside[i].X)
-		if side < 0 {
-			depth = cells - 1 - depth
-		}
-		if h.Placed && depth < r.span-1 && r.tallyOf(h).beyond > 0 {
-			near = append(near, *h)
+		if r.adjoins(&beside[i], -side) {
+			near = append(near, beside[i])
 		}
 	}
 	return near
 }
 
+// adjoins reports whether a reading is beyond the limit, and can lie in a length across one border of its own subregion.
+func (r *Rule) adjoins(h *Reading, side int) bool {
+	return depthOf(int(h.X), side) < r.span-1 && h.Placed && r.isBeyond(h)
+}
+
+// depthOf returns how many cells lie between one and a border. It is its own inverse.
+func depthOf(x, side int) int {
+	if side > 0 {
+		return cells - 1 - x
+	}
+	return x
+}
+
 // meet reports whether the two sides of a border meet the rule together, for the first.
-func (r *Rule) meet(own, other [cells + 1]tally, side int) bool {
+func (r *Rule) meet(own, other []count, side int) bool {
 	for n := r.span - r.cells; n <= min(r.span-1, cells); n++ {
 		here, there := own[n], other[r.span-n]
 		if both := here.plus(there); r.countsHere(here.beyond, there.beyond, side) && r.enough(both.beyond, both.all()) {
@@ -97,14 +130,11 @@ func (r *Rule) coveredBy(o *Rule) bool {
 		o.beyond.Contains(r.beyond.Min) && o.beyond.Contains(r.beyond.Max) && o.Count <= r.Count && o.Share <= r.Share
 }
 
-// fromBorder returns the tally of the n cells nearest to one border, for each n.
-func (r *Rule) fromBorder(readings []Reading, side int) (nearest [cells + 1]tally) {
-	placed, _ := r.byCell(readings)
-	if side > 0 {
-		slices.Reverse(placed[:])
-	}
-	for n, t := range placed {
-		nearest[n+1] = nearest[n].plus(t)
+// fromBorder returns the count of the n cells nearest to one border, for each n up to the rule's length.
+func (r *Rule) fromBorder(t *Tally, side int) []count {
+	nearest := make([]count, r.cells+1)
+	for n := range r.cells {
+		nearest[n+1] = nearest[n].plus(t.cell(depthOf(n, side)))
 	}
 	return nearest
 }
@@ -121,12 +151,9 @@ func (r *Rule) MayCross(own, other Side, side int) bool {
 	if r.span == 0 {
 		return false
 	}
-	unknown := func(s Side) int32 {
-		_, unplaced := r.byCell(s.Readings)
-		return unplaced.maybe + int32(s.Silent)
-	}
-	near, far := r.fromBorder(own.Readings, side), r.fromBorder(other.Readings, -side)
-	hidden, hiddenThere := unknown(own), unknown(other)
+	ownTally, otherTally := r.tally(own.Readings), r.tally(other.Readings)
+	near, far := r.fromBorder(ownTally, side), r.fromBorder(otherTally, -side)
+	hidden, hiddenThere := ownTally.unplaced.maybe+int32(own.Silent), otherTally.unplaced.maybe+int32(other.Silent)
 	for n := r.span - r.cells; n <= min(r.span-1, cells); n++ {
 		here, there := near[n], far[r.span-n]
 		known, most := here.plus(there), here.maybe+hidden

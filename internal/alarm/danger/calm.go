@@ -46,38 +46,45 @@ func (t *trial) calmAt(step roster.Time, strips uint64) uint64 {
 	return strips
 }
 
-type ruleAt struct {
-	rule *Rule
-	step roster.Time
-}
-
 // stirringAt returns the strips that a rule's window does not show to be calm.
 // While the rule is half met anywhere, those include the ones that have too few readings to tell.
 func (t *trial) stirringAt(r *Rule, step roster.Time) uint64 {
-	strips, known := t.stirring[ruleAt{r, step}]
+	stirring := t.past.of(r).stirring
+	strips, known := stirring[step]
 	if known {
 		return strips
 	}
 	over := max(r.Window(), Step)
-	window := t.Heard(0, step.Add(-over), step)
-	if strips = t.grid.metAcross(r, window, t.Beside(r)(step)); strips != 0 || r.halfMet(window) || r.Met(window) {
-		strips |= t.grid.halfMet(r, window)
-		tallies, usual := t.grid.tallies(r, window), t.usualIn(over)
-		for i := range tallies {
-			if t.grid.deserted(i, int(t.grid.around(tallies, i).heard), usual) {
+	window := t.tallyFor(r, 0, step)
+	if over != r.Window() {
+		window = r.tally(t.Heard(0, step.Add(-over), step))
+	}
+	whenStirring := func() uint64 {
+		strips, counts, usual := t.grid.halfMet(r, window), t.grid.counts(window), t.usualIn(over)
+		for i := range counts {
+			if t.grid.deserted(i, int(t.grid.around(counts, i).heard), usual) {
 				strips |= 1 << i
 			}
 		}
+		return strips
 	}
-	t.stirring[ruleAt{r, step}] = strips
+	if r.halfMet(window) || r.met(window) {
+		strips = whenStirring()
+	}
+	if strips != t.grid.all() { // which spares a flood its neighbours
+		if across := t.grid.metAcross(r, window, t.besideFor(r, step)); across != 0 {
+			strips = across | whenStirring()
+		}
+	}
+	stirring[step] = strips
 	return strips
 }
 
 // halfMet takes a reading that has no place to lie wherever it counts most.
-func (r *Rule) halfMet(window []Reading) bool {
-	return 2*int(r.tally(window).beyond) >= r.Count && r.anywhere(window, r.halfEnough)
+func (r *Rule) halfMet(window *Tally) bool {
+	return 2*int(window.total.beyond) >= r.Count && r.anywhere(window, r.halfEnough)
 }
 
-func (r *Rule) halfEnough(here, unplaced tally) bool {
+func (r *Rule) halfEnough(here, unplaced count) bool {
 	return r.enough(2*(here.beyond+unplaced.beyond), here.all())
 }

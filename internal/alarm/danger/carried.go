@@ -23,39 +23,29 @@ func strayShare(scale *roster.Scale, beyond roster.Range) float64 {
 	return share
 }
 
-// loose counts the carried readings that are beyond the limit and have no place.
-func (r *Rule) loose(readings []Reading) (loose int32) {
-	for i := range readings {
-		if reading := &readings[i]; reading.Carried && !reading.Placed {
-			loose += r.tallyOf(reading).beyond
-		}
-	}
-	return loose
-}
-
-// mayCrowd reports whether the rule would be met if those all lay in one length.
-func (r *Rule) mayCrowd(readings []Reading) bool {
-	loose := r.loose(readings)
+// mayCrowd reports whether the rule would be met if the loose readings all lay in one length.
+func (r *Rule) mayCrowd(t *Tally) bool {
+	loose := t.loose()
 	if loose == 0 || r.cells == cells {
 		return false
 	}
-	strays := r.strays * float64(r.tally(readings).all()) * float64(cells-r.cells) / cells
+	strays := r.strays * float64(t.total.all()) * float64(cells-r.cells) / cells
 	least := int32(unlikelyCount(strays, byChance))
-	return r.anywhere(readings, func(here, _ tally) bool { return r.crowds(here, loose, least) })
+	return r.anywhere(t, func(here, _ count) bool { return r.crowds(here, loose, least) })
 }
 
-func (r *Rule) crowds(placed tally, loose, least int32) bool {
+func (r *Rule) crowds(placed count, loose, least int32) bool {
 	return placed.beyond+loose >= least && r.enough(placed.beyond+loose, max(placed.all(), placed.beyond+loose))
 }
 
 // mayCrowdAcross is mayCrowd for the lengths across one border, with those of both sides.
-func (r *Rule) mayCrowdAcross(readings, beside []Reading, side int) bool {
-	loose, looseThere := r.loose(readings), r.loose(beside)
+func (r *Rule) mayCrowdAcross(t, beside *Tally, side int) bool {
+	loose, looseThere := t.loose(), beside.loose()
 	if loose+looseThere == 0 {
 		return false
 	}
-	strays := r.strays * float64(r.tally(readings).all()+r.tally(beside).all()) * float64(2*cells-r.span) / (2 * cells)
-	least, own, other := int32(unlikelyCount(strays, byChance)), r.fromBorder(readings, side), r.fromBorder(beside, -side)
+	strays := r.strays * float64(t.total.all()+beside.total.all()) * float64(2*cells-r.span) / (2 * cells)
+	least, own, other := int32(unlikelyCount(strays, byChance)), r.fromBorder(t, side), r.fromBorder(beside, -side)
 	for n := r.span - r.cells; n <= min(r.span-1, cells); n++ {
 		if here, there := own[n], other[r.span-n]; r.countsHere(here.beyond+loose, there.beyond+looseThere, side) && r.crowds(here.plus(there), loose+looseThere, least) {
 			return true

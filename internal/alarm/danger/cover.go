@@ -19,9 +19,9 @@ func (t *trial) show(ask *Ask, rest []Reading, end roster.Time) {
 	for met := true; met; met, _ = t.counts(rest, end, t.AtLeast, t.beside(end)) {
 		km, strips := t.worstPlace(rest, end)
 		ask.KM, ask.Strips = ask.KM.Join(km), ask.Strips|strips
-		beyond := t.tally(rest).beyond
+		beyond := t.count(rest).beyond
 		rest = t.Discount(rest, func(h Reading) bool { return strips&t.grid.of(h) != 0 })
-		if t.tally(rest).beyond == beyond {
+		if t.count(rest).beyond == beyond {
 			return
 		}
 	}
@@ -34,7 +34,7 @@ func (t *trial) worstPlace(readings []Reading, end roster.Time) (km api.KMRange,
 	}
 	// A seep that lies apart from where the rule is met is no part of this danger.
 	met := t.grid.met(t.Rule, readings, t.beside(end))
-	joined := adjoining(met, met|t.grid.halfMet(t.Rule, readings))
+	joined := adjoining(met, met|t.grid.halfMet(t.Rule, t.tally(readings)))
 	worst := t.Where(t.Plan, t.Subregion, readings)
 	readings = t.Discount(readings, func(h Reading) bool { return joined&t.grid.of(h) == 0 })
 	// Only against all the readings can the danger be told from the strays around it.
@@ -52,7 +52,7 @@ func (t *trial) worstPlace(readings []Reading, end roster.Time) (km api.KMRange,
 // lengthOf returns where some strips have readings beyond the limit, in the window with some end.
 func (t *trial) lengthOf(strips uint64, end roster.Time) (km api.KMRange) {
 	for _, h := range t.window(end) {
-		if h.Placed && strips&t.grid.of(h) != 0 && t.tallyOf(&h).beyond > 0 {
+		if h.Placed && strips&t.grid.of(h) != 0 && t.isBeyond(&h) {
 			at := t.Plan.KM(t.Subregion, h.X)
 			km = km.Join(api.KMRange{From: at, To: at})
 		}
@@ -170,10 +170,10 @@ func (t *trial) gavePlaceOf(h Reading, end roster.Time) bool {
 
 // showedRule reports whether an ask was made by the trial's rule or a wider one, or while that was met too.
 func (t *trial) showedRule(a *Ask) bool {
-	shown, known := t.metAt[a.At]
+	shown, known := t.showed[a.At]
 	if !known && t.spells().known.Has(a.At) {
-		shown, _ = t.counts(t.window(a.At), a.At, 0, t.beside(a.At))
-		t.metAt[a.At] = shown
+		shown = t.metAt(a.At, 0)
+		t.showed[a.At] = shown
 	}
 	return shown || Same(a.Rule, t.Threshold) || t.outspreadBy(a)
 }

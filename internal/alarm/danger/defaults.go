@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/observed"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -104,7 +105,7 @@ func fit(plan *roster.Plan, sensors int, t api.Threshold) (count int, _ api.Dura
 		part = min(1, t.Within/plan.Length)
 	}
 	for ; ; over += defaultOver {
-		usual := UsualOf(plan, sensors, over) * part
+		usual := observed.UsualOf(plan, sensors, over) * part
 		count = unlikelyCount(calmShare*usual, byChance*part)
 		if !stretches(t) || float64(count) <= reachable*usual {
 			return count, api.Duration(over)
@@ -117,7 +118,7 @@ func stretches(t api.Threshold) bool { return t.Within == 0 && time.Duration(t.O
 
 // Usual returns how many readings of a kind subregion s has in some time, with all its sensors in service.
 func Usual(plan *roster.Plan, s int, kind roster.Kind, over time.Duration) float64 {
-	return UsualOf(plan, plan.SensorsOf(s, kind), over)
+	return observed.UsualOf(plan, plan.SensorsOf(s, kind), over)
 }
 
 // unlikelyCount returns the least count, above the mean, that a Poisson variable takes with less than this chance.

@@ -16,14 +16,14 @@ func (r *Rule) Peak(plan *roster.Plan, s int, readings []Reading) *api.Peak {
 	var best *Reading
 	for i := range readings {
 		reading := &readings[i]
-		if best == nil || low && reading.certain(low) < best.certain(low) || !low && reading.certain(low) > best.certain(low) {
+		if best == nil || low && certain(reading, low) < certain(best, low) || !low && certain(reading, low) > certain(best, low) {
 			best = reading
 		}
 	}
 	if best == nil {
 		return nil
 	}
-	peak := &api.Peak{Kind: r.Kind, Value: best.certain(low).Float(), Low: low, ByBand: best.Value.Min != best.Value.Max,
+	peak := &api.Peak{Kind: r.Kind, Value: certain(best, low).Float(), Low: low, ByBand: best.Value.Min != best.Value.Max,
 		Sensor: int(best.Sensor), Subregion: s, Time: best.Taken.Stamp()}
 	if best.Placed {
 		peak.KM = new(plan.KM(s, best.X))
@@ -45,7 +45,7 @@ func (r *Rule) Stirring(readings []Reading) bool {
 		slope, _ := r.fitOf(readings).Slope()
 		return slope >= *r.Rise/float64(parts)
 	}
-	return r.anywhere(readings, func(here, _ tally) bool { return r.enough(parts*here.beyond, here.all()) })
+	return r.anywhere(r.tally(readings), func(here, _ count) bool { return r.enough(parts*here.beyond, here.all()) })
 }
 
 // clustered is the log of the likelihood ratio above which one length of levee
@@ -56,32 +56,49 @@ const clustered = 9
 // limit. A few of those occur everywhere, so where they crowd together, it
 // leaves out the strays: this is Kulldorff's scan statistic.
 func (r *Rule) Where(plan *roster.Plan, s int, readings []Reading) api.KMRange {
-	placed, _ := r.byCell(readings)
+	t := r.tally(readings)
 	var ends []int
-	var before [cells + 1]tally
-	for x, t := range placed {
-		before[x+1] = before[x].plus(t)
-		if t.beyond > 0 {
+	var before [cells + 1]count
+	for x := range cells {
+		before[x+1] = before[x].plus(t.cell(x))
+		if t.placed[x].beyond > 0 {
 			ends = append(ends, x)
 		}
 	}
-	if r.Rise != nil || len(ends) == 0 || !r.shown(readings) && r.mayCrowd(readings) {
+	if r.Rise != nil || len(ends) == 0 || !r.shown(t) && r.mayCrowd(t) {
 		return wholeOf(plan, s)
 	}
 	all := before[cells]
 	first, last, best := ends[0], ends[len(ends)-1], all.logLikelihood()+clustered
+	even := chanceOf(all.share())
 	for i, from := range ends {
 		for _, to := range ends[i:] {
 			inside := before[to+1].minus(before[from])
-			if inside.share() <= all.share() {
+			if int64(inside.beyond)*int64(all.all()) <= int64(all.beyond)*int64(inside.all()) {
 				continue
 			}
-			if fit := inside.logLikelihood() + all.minus(inside).logLikelihood(); fit > best {
+			outside := all.minus(inside)
+			if even.mostLikely(inside)+even.mostLikely(outside) < best {
+				continue
+			}
+			if fit := inside.logLikelihood() + outside.logLikelihood(); fit > best {
 				first, last, best = from, to, fit
 			}
 		}
 	}
 	return api.KMRange{From: plan.KM(s, uint8(first)), To: plan.KM(s, uint8(last))}
+}
+
+// chance is that of a reading's being beyond the limit, with its logarithm and that of the opposite.
+type chance struct{ p, logP, logQ, perVariance float64 }
+
+func chanceOf(p float64) chance { return chance{p, math.Log(p), math.Log(1 - p), 1 / (p * (1 - p))} }
+
+// mostLikely bounds a count's logLikelihood from above, and takes no logarithm. Its gain over any other chance is at most Pearson's chi-squared.
+func (c chance) mostLikely(t count) float64 {
+	beyond, all := float64(t.beyond), float64(t.all())
+	excess := beyond - c.p*all
+	return beyond*c.logP + (all-beyond)*c.logQ + excess*excess*c.perVariance/max(1, all)
 }
 
 func wholeOf(plan *roster.Plan, s int) api.KMRange {
@@ -96,7 +113,7 @@ func (r *Rule) Places(plan *roster.Plan, s int, readings []Reading) []api.KMRang
 		last := places[len(places)-1]
 		near := api.KMRange{From: last.From - margin, To: last.To + margin}
 		away = slices.DeleteFunc(away, func(h Reading) bool { return !h.Placed || near.Contains(plan.KM(s, h.X)) })
-		if !r.anywhere(away, func(here, _ tally) bool { return r.enough(2*here.beyond, here.all()) }) {
+		if !r.anywhere(r.tally(away), func(here, _ count) bool { return r.enough(2*here.beyond, here.all()) }) {
 			break
 		}
 		places = append(places, r.Where(plan, s, away))
@@ -104,9 +121,9 @@ func (r *Rule) Places(plan *roster.Plan, s int, readings []Reading) []api.KMRang
 	return places
 }
 
-func (t tally) share() float64 { return float64(t.beyond) / float64(t.all()) }
+func (t count) share() float64 { return float64(t.beyond) / float64(t.all()) }
 
-func (t tally) logLikelihood() float64 {
+func (t count) logLikelihood() float64 {
 	if t.beyond == 0 || t.beyond == t.all() {
 		return 0
 	}
@@ -122,11 +139,12 @@ func (r *Rule) Explain(s int, readings []Reading) string {
 	if r.Rise != nil {
 		return r.explainRise(s, readings)
 	}
-	if !r.shownAmongAll(readings) && r.shown(readings) {
-		readings = logged(readings)
+	tally := r.tally(readings)
+	if !r.shownAmongAll(tally) && r.shown(tally) {
+		tally = tally.logged()
 	}
-	t := r.tally(readings)
-	if !r.shown(readings) && r.mayCrowd(readings) {
+	t := tally.total
+	if !r.shown(tally) && r.mayCrowd(tally) {
 		return fmt.Sprintf("At least %d %s readings in subregion %d were %s over %v. They were carried along the levee without their places, and may lie within %v m.",
 			t.beyond, r.Kind, s, r.Limit(), r.Over, r.Within)
 	}

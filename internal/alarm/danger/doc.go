@@ -1,5 +1,7 @@
-// Package danger judges a subregion's readings by the Authority's rules. It
-// keeps no state: the control center asks it about each subregion every second.
+// Package danger judges a subregion's readings by the Authority's rules. The control center asks it about each subregion every second.
+//
+// Every verdict follows from the readings and the earlier asks alone. A Tally counts one window by place, and is all that a rule
+// about a limit needs. Tallies keep those counts running as readings come and go, so a verdict's cost does not grow with a flood's age.
 //
 // A rule is met only by readings that are known, and has ceased only if it
 // would not be met whatever the missing readings were. In between, nothing changes.

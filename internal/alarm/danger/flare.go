@@ -61,14 +61,18 @@ func (t *trial) flaredSince(a *Ask, strips uint64, now roster.Time) (flared uint
 	present, length, settled := t.profileAt(during.To), shortestMemory(t.Plan), max(during.From, a.At.Add(onset))
 	var before profile
 	var most int32
-	add := func(end roster.Time, strips uint64) {
+	// add reports whether still earlier windows can make a difference.
+	add := func(end roster.Time, strips uint64) (open bool) {
 		before.add(t.profileAt(end))
-		flared |= t.flaresAmong(&before, present, strips)
-		most = max(most, t.profileAt(end).beyond)
+		found, open := t.flaresAmong(&before, present, strips)
+		flared, most = flared|found, max(most, t.profileAt(end).beyond)
+		return open || t.maySwell(present) && float64(most) <= floodShare*t.usualIn(length)
 	}
 	end := during.To.Add(-length)
 	for end -= end % roster.Time(flareEvery); end > settled.Add(length/2); end = end.Add(-length) {
-		add(end, strips)
+		if !add(end, strips) {
+			return flared
+		}
 	}
 	if strips&rising != 0 && settled < during.To {
 		add(settled, strips)
@@ -84,7 +88,8 @@ func (t *trial) flaredSince(a *Ask, strips uint64, now roster.Time) (flared uint
 }
 
 // flaresAmong returns every run of up to flareStrips among some strips that flares as a whole.
-func (t *trial) flaresAmong(before, now *profile, strips uint64) (flared uint64) {
+// open says that one has more readings beyond the limit now than in all of before. Otherwise none can flare against still more.
+func (t *trial) flaresAmong(before, now *profile, strips uint64) (flared uint64, open bool) {
 	for west := range int(t.grid) {
 		for east := west; east < west+flareStrips && strips&(1<<east) != 0; east++ {
 			// Only the cells from the first high reading to the last count. Sensors that crowd into a narrow boil do not make it grow.
@@ -95,18 +100,22 @@ func (t *trial) flaresAmong(before, now *profile, strips uint64) (flared uint64)
 			for first < end && now.westOf[end-1].beyond == now.westOf[end].beyond {
 				end--
 			}
-			if t.flares(before.westOf[end].minus(before.westOf[first]), now.westOf[end].minus(now.westOf[first])) {
+			was, is := before.westOf[end].minus(before.westOf[first]), now.westOf[end].minus(now.westOf[first])
+			if is.beyond <= was.beyond {
+				continue
+			}
+			if open = true; t.flares(was, is) {
 				flared |= 2<<east - 1<<west
 			}
 		}
 	}
-	return flared
+	return flared, open
 }
 
 // profile sums up some windows.
 type profile struct {
-	// westOf has the tally of the logged readings that are placed west of each cell.
-	westOf [cells + 1]tally
+	// westOf has the count of the logged readings that are placed west of each cell.
+	westOf [cells + 1]count
 	// beyond counts all that are beyond the limit, and loose those of them that were carried without a place.
 	windows, beyond, loose int32
 }
@@ -122,18 +131,25 @@ func (p *profile) add(o *profile) {
 func (t *trial) profileAt(end roster.Time) *profile {
 	p := t.profiles[end]
 	if p == nil {
-		window := t.Heard(0, end.Add(-shortestMemory(t.Plan)), end)
-		p = &profile{windows: 1, beyond: t.tally(window).beyond, loose: t.loose(window)}
-		placed, _ := t.byCell(logged(window))
-		for x, here := range placed {
-			p.westOf[x+1] = p.westOf[x].plus(here)
+		p = &profile{windows: 1}
+		window := t.uncounted(0, end.Add(-shortestMemory(t.Plan)), end)
+		for i := range window {
+			h, beyond := &window[i], t.countOf(&window[i]).beyond
+			if p.beyond += beyond; h.Carried && !h.Placed {
+				p.loose += beyond
+			} else if here := &p.westOf[int(h.X)+1]; h.Placed && !h.Carried {
+				here.heard, here.beyond = here.heard+1, here.beyond+beyond
+			}
+		}
+		for x := range cells {
+			p.westOf[x+1] = p.westOf[x+1].plus(p.westOf[x])
 		}
 		t.profiles[end] = p
 	}
 	return p
 }
 
-func (r *Rule) flares(before, now tally) bool {
+func (r *Rule) flares(before, now count) bool {
 	now.heard = max(now.heard, before.heard) // alarming readings arrive first
 	if before.heard == 0 || now.share() <= before.share() || before.share() >= max(r.Share, now.share()/flareTimes) {
 		return false
@@ -141,12 +157,14 @@ func (r *Rule) flares(before, now tally) bool {
 	return before.logLikelihood()+now.logLikelihood() > before.plus(now).logLikelihood()+flareOdds
 }
 
+func (t *trial) maySwell(now *profile) bool { return t.Within > 0 && 2*now.loose > now.beyond }
+
 // swells reports whether most readings beyond the limit are now loose ones, and there are far more than before.
 // It goes by their number, since the calm ones are not heard. Only a rule about a length needs that.
 func (t *trial) swells(before, now *profile) bool {
 	rate := func(p *profile) float64 { return float64(p.beyond) / float64(p.windows) }
 	likelihood := func(p *profile) float64 { return float64(p.beyond) * math.Log(rate(p)) }
-	if t.Within == 0 || 2*now.loose <= now.beyond || before.beyond == 0 || rate(now) < swellTimes*rate(before) {
+	if !t.maySwell(now) || before.beyond == 0 || rate(now) < swellTimes*rate(before) {
 		return false
 	}
 	both := &profile{windows: before.windows + now.windows, beyond: before.beyond + now.beyond}

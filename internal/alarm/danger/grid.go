@@ -2,6 +2,7 @@ package danger
 
 import (
 	"math"
+	"sort"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
@@ -43,13 +44,13 @@ func (g grid) of(h Reading) uint64 {
 }
 
 // within returns the strips that have some of a length.
-func (t *trial) within(km api.KMRange) (strips uint64) {
-	for x := range cells {
-		if km.Contains(t.Plan.KM(t.Subregion, uint8(x))) {
-			strips |= 1 << t.grid.index(uint8(x))
-		}
+func (t *trial) within(km api.KMRange) uint64 {
+	first := sort.Search(cells, func(x int) bool { return t.Plan.KM(t.Subregion, uint8(x)) >= km.From })
+	end := sort.Search(cells, func(x int) bool { return t.Plan.KM(t.Subregion, uint8(x)) > km.To })
+	if first >= end {
+		return 0
 	}
-	return strips
+	return t.grid.between(first, end-1)
 }
 
 // adjoining returns the lively strips among some, and all that lie side by side with those.
@@ -61,32 +62,32 @@ func adjoining(some, lively uint64) uint64 {
 	return found
 }
 
-// tallies counts the readings that are placed in each strip.
-func (g grid) tallies(r *Rule, readings []Reading) []tally {
-	tallies := make([]tally, g)
-	for i := range readings {
-		if h := &readings[i]; h.Placed {
-			here := &tallies[g.index(h.X)]
-			here.heard, here.beyond = here.heard+1, here.beyond+r.tallyOf(h).beyond
+// counts returns those of the readings that are placed in each strip.
+func (g grid) counts(t *Tally) []count {
+	counts := make([]count, g)
+	for strip := range counts {
+		for _, here := range t.placed[g.firstCell(strip):g.firstCell(strip+1)] {
+			counts[strip].heard += here.heard
+			counts[strip].beyond += here.beyond
 		}
 	}
-	return tallies
+	return counts
 }
 
 // stirred returns the strips in which a reading beyond the limit is placed.
 func (g grid) stirred(r *Rule, readings []Reading) (strips uint64) {
-	for i, here := range g.tallies(r, readings) {
-		if here.beyond > 0 {
-			strips |= 1 << i
+	for i := range readings {
+		if h := &readings[i]; h.Placed && r.isBeyond(h) {
+			strips |= 1 << g.index(h.X)
 		}
 	}
 	return strips
 }
 
-// around returns the tally of a strip with its neighbours.
-func (g grid) around(tallies []tally, i int) (sum tally) {
+// around returns the count of a strip with its neighbours.
+func (g grid) around(counts []count, i int) (sum count) {
 	west, east := g.near(i)
-	for _, t := range tallies[west:east] {
+	for _, t := range counts[west:east] {
 		sum = sum.plus(t)
 	}
 	return sum
@@ -99,16 +100,17 @@ func (g grid) deserted(i, heard int, usual float64) bool {
 }
 
 // lengths returns the strips of every length that a rule judges on its own, and that passes a test.
-func (g grid) lengths(r *Rule, readings []Reading, test func(here, unplaced tally) bool) (strips uint64) {
-	for last := range r.lengthsWhere(readings, test) {
+func (g grid) lengths(r *Rule, t *Tally, test func(here, unplaced count) bool) (strips uint64) {
+	for last := range r.lengthsWhere(t, test) {
 		strips |= g.between(last+1-r.cells, last)
 	}
 	return strips
 }
 
 // met returns the strips of the lengths that meet a rule, in a window that does. Those are all, if the placed readings do not say which.
-func (g grid) met(r *Rule, window []Reading, neighbour Neighbour) uint64 {
-	strips := g.metAcross(r, window, neighbour) | g.lengths(r, window, func(here, _ tally) bool { return r.enough(here.beyond, here.all()) })
+func (g grid) met(r *Rule, window []Reading, beside Beside) uint64 {
+	t := r.tally(window)
+	strips := g.metAcross(r, t, beside) | g.lengths(r, t, func(here, _ count) bool { return r.enough(here.beyond, here.all()) })
 	if strips == 0 {
 		return g.all()
 	}
@@ -116,29 +118,26 @@ func (g grid) met(r *Rule, window []Reading, neighbour Neighbour) uint64 {
 }
 
 // metAcross returns the strips at each border across which a rule is met.
-func (g grid) metAcross(r *Rule, window []Reading, neighbour Neighbour) (strips uint64) {
-	if r.span > 0 && r.across(window, neighbour, -1) {
+func (g grid) metAcross(r *Rule, t *Tally, beside Beside) (strips uint64) {
+	if r.span > 0 && r.across(t, beside, -1) {
 		strips |= g.between(0, r.cells-1)
 	}
-	if r.span > 0 && r.across(window, neighbour, +1) {
+	if r.span > 0 && r.across(t, beside, +1) {
 		strips |= g.between(cells-r.cells, cells-1)
 	}
 	return strips
 }
 
 // halfMet returns the strips that lie in a length which half meets a rule, and that do their part in that, with their neighbours.
-func (g grid) halfMet(r *Rule, window []Reading) (strips uint64) {
-	tallies, unplaced := g.tallies(r, window), r.tally(window).beyond
-	for _, t := range tallies {
-		unplaced -= t.beyond
-	}
-	for i := range tallies {
+func (g grid) halfMet(r *Rule, t *Tally) (strips uint64) {
+	counts, unplaced := g.counts(t), t.unplaced.beyond
+	for i := range counts {
 		west, east := g.near(i)
 		// part is the length of these strips, as a multiple of the one that the rule judges.
-		here, part := g.around(tallies, i), float64((east-west)*cells)/float64(int(g)*r.cells)
+		here, part := g.around(counts, i), float64((east-west)*cells)/float64(int(g)*r.cells)
 		if float64(2*(here.beyond+unplaced)) >= max(float64(r.Count)*part, r.Share*float64(here.heard)) || part >= 1 {
 			strips |= 1 << i
 		}
 	}
-	return strips & g.lengths(r, window, r.halfEnough)
+	return strips & g.lengths(r, t, r.halfEnough)
 }

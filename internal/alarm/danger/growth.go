@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -57,7 +58,7 @@ func grown(size, before int) bool { return size >= before+margin(before) }
 func alike(a, b int) bool { return !grown(a, b) && !grown(b, a) }
 
 func (a *Ask) markFor(h *Reading) Mark {
-	return Mark{Sensor: h.Sensor, Value: h.certain(a.Rule.Below != nil)}
+	return Mark{Sensor: h.Sensor, Value: certain(h, a.Rule.Below != nil)}
 }
 
 // marksOf returns what an ask keeps of some readings.
@@ -126,18 +127,19 @@ func (a *Ask) growthOver(earlier *Ask, marks []Mark, rank int, apart time.Durati
 
 // heights returns the readings by which growth is measured at some time.
 func (t *trial) heights(end roster.Time) []Reading {
-	own := t.Heard(0, end.Add(-t.memory), end)
-	if t.Beyond == nil {
-		return own
+	all, known := t.heightsAt[end]
+	if known {
+		return all
 	}
-	beyond := t.Beyond(end.Add(-t.memory), end)
-	if len(beyond) == 0 {
-		return own
+	all = t.uncounted(0, end.Add(-t.memory), end)
+	if t.Beyond != nil {
+		own := len(all)
+		all = append(slices.Clip(all), t.Beyond(end.Add(-t.memory), end)...)
+		for i := own; i < len(all); i++ {
+			all[i].Placed = false // its cell is the neighbour's
+		}
 	}
-	all := slices.Concat(own, beyond)
-	for i := len(own); i < len(all); i++ {
-		all[i].Placed = false // its cell is the neighbour's
-	}
+	t.heightsAt[end] = all
 	return all
 }
 
@@ -149,7 +151,7 @@ func (t *trial) grown(end roster.Time) *Ask {
 	if len(high) == 0 {
 		return nil
 	}
-	met, _ := t.counts(t.window(end), end, t.AtLeast, t.beside(end))
+	met := t.metAt(end, t.AtLeast)
 	if ask.Unmet = !met; !met && !t.stood(end) {
 		return nil
 	}
@@ -169,6 +171,9 @@ func (t *trial) grown(end roster.Time) *Ask {
 			if since := end.Sub(a.At).Abs(); strips&where != 0 || since <= t.memory || t.Rise != nil {
 				least = min(least, ask.growthOver(a, marks, rank, since,
 					func() bool { return t.wasFarLower(ask, a, m, places[m]) }, func() bool { return t.roseInPlace(ask, a, m, end) }))
+			}
+			if least == none {
+				break
 			}
 		}
 		if least == none {
@@ -196,17 +201,36 @@ func (t *trial) grown(end roster.Time) *Ask {
 
 // wasFarLower reports whether, at an earlier ask, a mark's own sensor was beyond the limit in or beside some strips, and nothing there was near the mark's size.
 // That place has then grown, whatever was shown or claimed elsewhere.
-func (t *trial) wasFarLower(ask, earlier *Ask, m Mark, strips uint64) (stood bool) {
+func (t *trial) wasFarLower(ask, earlier *Ask, m Mark, strips uint64) bool {
 	near := strips | strips<<1 | strips>>1
-	for _, h := range t.heights(earlier.At) {
-		if size := ask.size(ask.markFor(&h).Value); near&t.grid.of(h) != 0 {
-			if !grown(ask.size(m.Value), size) {
-				return false
-			}
-			stood = stood || h.Placed && h.Sensor == m.Sensor && size > int(ask.Limit)
+	for strip, size := range t.highestAt(ask, earlier.At) {
+		if near&(1<<strip) != 0 && !grown(ask.size(m.Value), size) {
+			return false
 		}
 	}
-	return stood
+	return slices.ContainsFunc(t.heights(earlier.At), func(h Reading) bool {
+		return h.Sensor == m.Sensor && h.Placed && near&t.grid.of(h) != 0 && ask.size(ask.markFor(&h).Value) > int(ask.Limit)
+	})
+}
+
+// highestAt returns, for each strip, the largest size among the heights of some time that may lie there.
+func (t *trial) highestAt(ask *Ask, end roster.Time) []int {
+	if highest, known := t.highest[end]; known {
+		return highest
+	}
+	highest, unplaced := slices.Repeat([]int{math.MinInt32}, int(t.grid)), math.MinInt32
+	for _, h := range t.heights(end) {
+		here := &unplaced
+		if h.Placed {
+			here = &highest[t.grid.index(h.X)]
+		}
+		*here = max(*here, ask.size(ask.markFor(&h).Value))
+	}
+	for strip := range highest {
+		highest[strip] = max(highest[strip], unplaced)
+	}
+	t.highest[end] = highest
+	return highest
 }
 
 // roseInPlace reports whether a mark's sensor has risen by half without leaving its cell, from beyond the limit or in one leap that has lasted.
@@ -237,7 +261,7 @@ func (t *trial) roseInPlace(ask, earlier *Ask, m Mark, end roster.Time) bool {
 func (t *trial) trail(sensor roster.SensorID, earlier *Ask, end roster.Time) iter.Seq[*Reading] {
 	return func(yield func(*Reading) bool) {
 		read := func(to roster.Time) bool {
-			heard := t.Heard(0, to.Add(-t.memory), to)
+			heard := t.uncounted(0, to.Add(-t.memory), to)
 			for i := len(heard) - 1; i >= 0; i-- {
 				// A band has only the last known place.
 				if h := &heard[i]; h.Sensor == sensor && h.Placed && h.Value.Min == h.Value.Max && !yield(h) {
@@ -272,9 +296,10 @@ func (t *trial) goingOn(unmet bool, end roster.Time) uint64 {
 
 // farBeyond returns the readings that can count as growth at some time.
 func (t *trial) farBeyond(ask *Ask, end roster.Time) (high []Reading) {
-	for _, h := range t.heights(end) {
-		if grown(ask.size(ask.markFor(&h).Value), int(ask.Limit)) {
-			high = append(high, h)
+	all := t.heights(end)
+	for i := range all {
+		if grown(ask.size(ask.markFor(&all[i]).Value), int(ask.Limit)) {
+			high = append(high, all[i])
 		}
 	}
 	return high

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/observed"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -19,7 +20,7 @@ func (b *Book) For(plan *roster.Plan, s int, sensors [roster.Kinds]int) (rules [
 		}
 		r := new(*planned)
 		if r.usual > 0 {
-			r.usual = UsualOf(plan, left, r.Window())
+			r.usual = observed.UsualOf(plan, left, r.Window())
 		}
 		if b.defaults {
 			count, over := fit(plan, left, r.Threshold)
@@ -46,12 +47,7 @@ func (b *Book) Fits(s int, t api.Threshold) bool {
 	})
 }
 
-// UsualOf returns how many readings so many sensors take in some time. Where there is none, one may still visit.
-func UsualOf(plan *roster.Plan, sensors int, over time.Duration) float64 {
-	return float64(max(1, sensors)) * over.Seconds() / plan.Period.Seconds()
-}
-
-// usualIn is UsualOf for the sensors that a trial's subregion has in service.
+// usualIn is observed.UsualOf for the sensors that a trial's subregion has in service.
 func (t *trial) usualIn(over time.Duration) float64 {
-	return UsualOf(t.Plan, t.Plan.SensorsOf(t.Subregion, t.Measures)-t.OutOfService, over)
+	return observed.UsualOf(t.Plan, t.Plan.SensorsOf(t.Subregion, t.Measures)-t.OutOfService, over)
 }

@@ -17,8 +17,19 @@ var boilReaches = []float64{0.015, 0.04}
 // RateAt returns the latest rate at the worst of some lengths of subregion s, or nil. The whole subregion's would hide a boil.
 func (r *Rule) RateAt(plan *roster.Plan, s int, readings []Reading, places ...api.KMRange) (worst *api.LocalRate) {
 	readings, end := r.fairSample(readings)
+	var kms [cells]float64
+	for x := range kms {
+		kms[x] = plan.KM(s, uint8(x))
+	}
+	var scratch []Reading
 	in := func(km api.KMRange, readings []Reading) []Reading {
-		return slices.DeleteFunc(slices.Clone(readings), func(h Reading) bool { return !km.Contains(plan.KM(s, h.X)) })
+		scratch = slices.Grow(scratch[:0], len(readings))
+		for i := range readings {
+			if km.Contains(kms[readings[i].X]) {
+				scratch = append(scratch, readings[i])
+			}
+		}
+		return scratch
 	}
 	consider := func(km api.KMRange, counts func(*api.Rate) bool) {
 		if found := rateOf(in(km, readings), end, plan.Period); found != nil && counts(found) && (worst == nil || found.Beats(&worst.Rate)) {
@@ -28,7 +39,7 @@ func (r *Rule) RateAt(plan *roster.Plan, s int, readings []Reading, places ...ap
 	for _, km := range places {
 		consider(km, func(*api.Rate) bool { return true })
 		// A long place hides a boil too. Its wettest short length counts if that is likely to be faster than steady, even if the rate is unclear.
-		recent := slices.DeleteFunc(in(km, readings), func(h Reading) bool { return end.Sub(h.Taken) >= max(rate.Window/2, plan.Period) })
+		recent := slices.Clone(slices.DeleteFunc(in(km, readings), func(h Reading) bool { return end.Sub(h.Taken) >= max(rate.Window/2, plan.Period) }))
 		for _, reach := range boilReaches {
 			at := wettest(plan, s, recent, reach)
 			consider(api.KMRange{From: max(km.From, math.Round(1000*(at-reach))/1000), To: min(km.To, math.Round(1000*(at+reach))/1000)},
@@ -57,20 +68,27 @@ func panelOf(readings []Reading, end roster.Time, period time.Duration) *rate.Pa
 	panel, numbers := new(rate.Panel), map[roster.SensorID]int{}
 	panel.Reset(end, period)
 	for _, h := range readings {
-		if _, known := numbers[h.Sensor]; !known {
-			numbers[h.Sensor] = len(numbers)
+		number, known := numbers[h.Sensor]
+		if !known {
+			number = len(numbers)
+			numbers[h.Sensor] = number
 		}
-		panel.Add(h.X, numbers[h.Sensor], h.Taken.Stamp(), roster.ValueOf(middle(h.Value)))
+		panel.Add(h.X, number, h.Taken.Stamp(), roster.ValueOf(middle(h.Value)))
 	}
 	return panel
 }
 
-// wettest returns the km around which some readings are furthest above their mean, in sum. In a seepage, the highest single one may be anywhere.
-func wettest(plan *roster.Plan, s int, readings []Reading, reach float64) (km float64) {
-	var mean float64
+// MeanOf returns that of some readings, or 0 if there are none.
+func MeanOf(readings []Reading) (mean float64) {
 	for _, h := range readings {
 		mean += middle(h.Value) / float64(len(readings))
 	}
+	return mean
+}
+
+// wettest returns the km around which some readings are furthest above their mean, in sum. In a seepage, the highest single one may be anywhere.
+func wettest(plan *roster.Plan, s int, readings []Reading, reach float64) (km float64) {
+	mean := MeanOf(readings)
 	var excess [cells]float64
 	side := int(reach * 1000 * cells / plan.Length)
 	for _, h := range readings {
@@ -90,7 +108,7 @@ func (r *Rule) fairSample(readings []Reading) (_ []Reading, end roster.Time) {
 			outage = max(outage, readings[i].Taken)
 		}
 	}
-	if r.fewCarried(readings) {
+	if fewCarried(r.tally(readings)) {
 		outage = 0
 	}
 	return slices.DeleteFunc(slices.Clone(readings), func(x Reading) bool { return x.Carried || !x.Placed || x.Taken < outage }), end

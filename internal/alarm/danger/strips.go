@@ -1,6 +1,7 @@
 package danger
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -35,10 +36,17 @@ func memoryOf(plan *roster.Plan, rule api.Threshold) time.Duration {
 	return max(time.Duration(rule.Over), shortestMemory(plan))
 }
 
+// LooksBack returns how old the readings can be that bear on a window's verdict or growth, apart from those that earlier asks rested on.
+func (r *Rule) LooksBack(plan *roster.Plan) time.Duration { return memoryOf(plan, r.Threshold) }
+
 // stepOf returns the end of the step that has a time.
-func stepOf(t roster.Time) roster.Time {
-	step := roster.Time(Step)
-	return (t + step - 1) / step * step
+func stepOf(t roster.Time) roster.Time { return roundUp(t, Step) }
+
+func roundUp(t roster.Time, d time.Duration) roster.Time {
+	if past := t % roster.Time(d); past > 0 {
+		return t - past + roster.Time(d)
+	}
+	return t - t%roster.Time(d)
 }
 
 // strips has the spells of each strip, as its first and last lively steps, throughout the times that are known.
@@ -82,72 +90,139 @@ func (t *trial) spells() *strips {
 		known = Span{max(most.From, min(known.From, a.At)), min(most.To, max(known.To, a.At))}
 	}
 	s := &strips{grid: t.grid, spells: make([][]Span, t.grid), known: known}
-	begins := beginsAt
-	for begins > 1 && t.reachable(int32(begins-1)) {
-		begins--
+	first := stepOf(known.From.Add(-t.memory))
+	all := t.signsOf(first, stepOf(known.To))
+	s.follow(first, all)
+	if slices.ContainsFunc(all, func(step signs) bool { return step.vacant }) {
+		s.vacancies = t.vacancies(known)
 	}
-	// counts has the readings beyond the limit in heard[first:next], for each strip with its neighbours. seen has all that are placed there.
-	from, to := stepOf(known.From.Add(-t.memory)), stepOf(known.To)
-	heard, counts, seen, first, next := t.Heard(0, from.Add(-t.memory), to), make([]int, len(s.spells)), make([]int, len(s.spells)), 0, 0
-	count := func(h *Reading, sign int) {
-		if t.Rise != nil {
-			return
-		}
-		west, east, beyond := 0, len(counts), int(t.tallyOf(h).beyond)
-		if h.Placed {
-			west, east = s.near(s.index(h.X))
-		}
-		for i := west; i < east; i++ {
-			if counts[i] += sign * beyond; h.Placed {
-				seen[i] += sign
-			}
-		}
-	}
-	usual, crossed := t.usualIn(t.memory), t.crossings(s, Span{from, to})
-	stirred := make([]roster.Time, len(counts))
-	for step := from; step <= to; step = step.Add(Step) {
-		for ; next < len(heard) && heard[next].Taken <= step; next++ {
-			count(&heard[next], +1)
-		}
-		for ; first < next && heard[first].Taken <= step.Add(-t.memory); first++ {
-			count(&heard[first], -1)
-		}
-		rising, stirring := false, false
-		if t.Rise != nil {
-			window := t.window(step)
-			rising, stirring = t.Met(window) || t.MayRise(window, step), t.Stirring(window)
-		}
-		var lively, deserted uint64
-		for i, spells := range s.spells {
-			switch n := len(spells); {
-			case n == 0 || step.Sub(spells[n-1].To) > breakAfter:
-				if rising || counts[i] >= begins {
-					s.spells[i], lively, stirred[i] = append(spells, Span{step, step}), lively|1<<i, step
-				}
-			case rising || stirring || counts[i] >= min(begins, lastsAt) || counts[i] > 0 && crossed(i, step):
-				lively, stirred[i] = lively|1<<i, step
-			case t.Rise == nil && s.deserted(i, seen[i], usual) && step.Sub(stirred[i]) <= desertedFor:
-				deserted |= 1 << i
-			}
-		}
-		lively = adjoining(lively, lively|deserted)
-		for i, spells := range s.spells {
-			if lively&(1<<i) != 0 {
-				spells[len(spells)-1].To = step
-			}
-		}
-	}
-	s.vacancies, t.runs = t.vacancies(known), s
+	t.runs = s
 	return s
 }
 
+// signs is what the window that ends at one step says of each strip, whatever came before.
+type signs struct {
+	// begins has the strips in which a spell would begin, and lasts those in which one would go on.
+	begins, lasts uint64
+	// deserted has those with too few readings to tell, and vacant says that two side by side have none.
+	deserted uint64
+	vacant   bool
+}
+
+// follow finds the spells, given the signs of each step from the first.
+func (s *strips) follow(first roster.Time, all []signs) {
+	// lively and stirred have an entry for each step. A strip is stirred if its own readings keep it lively.
+	lively, stirred := make([]uint64, 0, len(all)), make([]uint64, 0, len(all))
+	lately := func(steps []uint64, within time.Duration) (strips uint64) {
+		for _, step := range steps[max(0, len(steps)-int(within/Step)):] {
+			strips |= step
+		}
+		return strips
+	}
+	lastLively := func(strips uint64, step roster.Time) {
+		for ; strips != 0; strips &= strips - 1 {
+			spells := s.spells[bits.TrailingZeros64(strips)]
+			spells[len(spells)-1].To = step
+		}
+	}
+	step := first
+	for _, now := range all {
+		inSpell := lately(lively, breakAfter)
+		began := now.begins &^ inSpell
+		stirs := began | now.lasts&inSpell
+		deserted := now.deserted & inSpell &^ stirs
+		if deserted != 0 {
+			deserted &= lately(stirred, desertedFor)
+		}
+		lives := adjoining(stirs, stirs|deserted)
+		lastLively(lately(lively, Step)&^lives, step.Add(-Step))
+		for ; began != 0; began &= began - 1 {
+			i := bits.TrailingZeros64(began)
+			s.spells[i] = append(s.spells[i], Span{step, step})
+		}
+		lively, stirred, step = append(lively, lives), append(stirred, stirs), step.Add(Step)
+	}
+	lastLively(lately(lively, Step), step.Add(-Step))
+}
+
+// signsOf returns those of the steps from the first to the last, and works out only those that are not remembered.
+func (t *trial) signsOf(first, last roster.Time) []signs {
+	// Whoever keeps the memory must keep following all the readings that it rests on.
+	for side := -1; side <= 1; side++ {
+		t.uncounted(side, first.Add(-t.memory), last)
+	}
+	known := t.past.of(t.Rule)
+	if first < known.first || first > known.next() {
+		known.first, known.signs = first, nil
+	}
+	if known.next() <= last {
+		known.signs = t.appendSigns(known.signs, Span{known.next(), last})
+	}
+	return known.signs[first.Sub(known.first)/Step : last.Sub(known.first)/Step+1]
+}
+
+func (t *trial) appendSigns(all []signs, steps Span) []signs {
+	if t.Rise != nil {
+		for step := range steps.every(Step) {
+			var now signs
+			if window := t.window(step); t.Met(window) || t.MayRise(window, step) {
+				now.begins, now.lasts = t.grid.all(), t.grid.all()
+			} else if t.Stirring(window) {
+				now.lasts = t.grid.all()
+			}
+			all = append(all, now)
+		}
+		return all
+	}
+	begins := int32(beginsAt)
+	for begins > 1 && t.reachable(begins-1) {
+		begins--
+	}
+	// placed and unplaced count heard[first:next].
+	heard, first, next := t.uncounted(0, steps.From.Add(-t.memory), steps.To), 0, 0
+	placed, unplaced := make([]count, t.grid), count{}
+	add := func(h *Reading, sign int32) {
+		here := &unplaced
+		if h.Placed {
+			here = &placed[t.grid.index(h.X)]
+		}
+		*here = here.plus(t.countOf(h).times(sign))
+	}
+	usual, crossed := t.usualIn(t.memory), t.crossings(steps)
+	for step := range steps.every(Step) {
+		for ; next < len(heard) && heard[next].Taken <= step; next++ {
+			add(&heard[next], +1)
+		}
+		for ; first < next && heard[first].Taken <= step.Add(-t.memory); first++ {
+			add(&heard[first], -1)
+		}
+		var now signs
+		for i := range placed {
+			near := t.grid.around(placed, i)
+			beyond := near.beyond + unplaced.beyond
+			if beyond >= begins {
+				now.begins |= 1 << i
+			}
+			if beyond >= min(begins, lastsAt) || beyond > 0 && crossed(i, step) {
+				now.lasts |= 1 << i
+			}
+			if t.grid.deserted(i, int(near.heard), usual) {
+				now.deserted |= 1 << i
+			}
+			now.vacant = now.vacant || i > 0 && placed[i-1].heard+placed[i].heard+unplaced.beyond == 0
+		}
+		all = append(all, now)
+	}
+	return all
+}
+
 // crossings returns a test of whether a strip lies at a border, with a reading beyond the limit in the next strip across that.
-func (t *trial) crossings(s *strips, steps Span) func(strip int, step roster.Time) bool {
-	last := len(s.spells) - 1
+func (t *trial) crossings(steps Span) func(strip int, step roster.Time) bool {
+	last := int(t.grid) - 1
 	across := func(side, strip int) func(step roster.Time) bool {
 		taken := sync.OnceValue(func() (taken []roster.Time) {
-			for _, h := range t.Heard(side, steps.From.Add(-t.memory), steps.To) {
-				if h.Placed && s.index(h.X) == strip && t.tallyOf(&h).beyond > 0 {
+			for _, h := range t.uncounted(side, steps.From.Add(-t.memory), steps.To) {
+				if h.Placed && t.grid.index(h.X) == strip && t.isBeyond(&h) {
 					taken = append(taken, h.Taken)
 				}
 			}

@@ -27,10 +27,10 @@ func (t *trial) vacancies(during Span) (found []vacancy) {
 			heardAt[west] = at
 		}
 	}
-	for _, h := range t.Heard(0, during.From.Add(-after), during.To) {
+	for _, h := range t.uncounted(0, during.From.Add(-after), during.To) {
 		if strip := t.grid.index(h.X); h.Placed {
 			hear(strip-1, strip+1, h.Taken)
-		} else if t.tallyOf(&h).beyond > 0 {
+		} else if t.isBeyond(&h) {
 			hear(0, len(heardAt), h.Taken)
 		}
 	}

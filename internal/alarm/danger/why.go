@@ -86,6 +86,6 @@ func (t *trial) hasFlared(strips uint64, end roster.Time) bool {
 
 // mostlyUnplaced reports whether most of the readings beyond the limit have no place.
 func (t *trial) mostlyUnplaced(readings []Reading) bool {
-	_, unplaced := t.byCell(readings)
-	return 2*unplaced.beyond > t.tally(readings).beyond
+	tally := t.tally(readings)
+	return 2*tally.unplaced.beyond > tally.total.beyond
 }

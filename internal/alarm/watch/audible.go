@@ -153,34 +153,39 @@ func (w *Watcher) WatchAudible(sub *view.Subregion) {
 
 // strained reports whether a followed subregion's sensors may be resending what an outage held
 // up. Their backlog takes about as long to drain as it took to fill, or three times that after an overloaded detour.
-func (w *Watcher) strained(sub *view.Subregion) bool { return w.strainedSince(sub, w.clock.Date()) }
+func (w *Watcher) strained(sub *view.Subregion) bool { return w.clock.Date() < w.strainedUntil(sub) }
 
-func (w *Watcher) strainedSince(sub *view.Subregion, since roster.Time) bool {
-	times := time.Duration(1)
-	if detourLoad(w.density(), sub.Index) > promptLoad {
-		times = 3
+// strainedUntil returns when that ends, or 0 if it has had no outage.
+func (w *Watcher) strainedUntil(sub *view.Subregion) (until roster.Time) {
+	if w.states.Of(sub).health.outFor(w.clock.Now(), view.DownAfter) {
+		return roster.Never
 	}
-	return w.states.Of(sub).health.outFor(w.clock.Now(), view.DownAfter) || slices.ContainsFunc(sub.Alarms.OfKind(api.NodeDown), func(e alarm.Episode) bool {
-		return e.Open() || since.Sub(e.Closed) < times*e.Closed.Sub(e.Opened)
-	})
+	for _, e := range sub.Alarms.OfKind(api.NodeDown) {
+		if e.Open() {
+			return roster.Never
+		}
+		drains := e.Closed.Sub(e.Opened)
+		if detourLoad(w.density(), sub.Index) > promptLoad {
+			drains *= 3
+		}
+		until = max(until, e.Closed.Add(drains))
+	}
+	return until
 }
 
-// undisturbed reports whether a subregion's node is well, and no outage of it can have held up readings that were taken since a time.
-func (w *Watcher) undisturbed(s int, since roster.Time) bool {
-	if !w.layout.Followed.Contains(s) {
-		return false
+// undisturbedSince returns since when no outage of a subregion's node can have held up the readings taken. That is never, unless the node is well.
+func (w *Watcher) undisturbedSince(sub *view.Subregion) roster.Time {
+	if !w.sees(sub) || w.host.Condition(sub) != availability.Available {
+		return roster.Never
 	}
-	sub := w.layout.Subregion(s)
-	return w.sees(sub) && w.host.Condition(sub) == availability.Available && !w.strainedSince(sub, since)
+	return w.strainedUntil(sub)
 }
 
-// downSince returns when the `node-down` opened that a subregion had at some time, or 0.
-func (w *Watcher) downSince(s int, at roster.Time) roster.Time {
-	if w.layout.Followed.Contains(s) {
-		for _, e := range slices.Backward(w.layout.Subregion(s).Alarms.OfKind(api.NodeDown)) {
-			if e.Opened <= at && (e.Open() || at <= e.Closed) {
-				return e.Opened
-			}
+// downSince returns when the `node-down` opened that a subregion's log had at some time, or 0.
+func downSince(log *alarm.Log, at roster.Time) roster.Time {
+	for _, e := range slices.Backward(log.OfKind(api.NodeDown)) {
+		if e.Opened <= at && (e.Open() || at <= e.Closed) {
+			return e.Opened
 		}
 	}
 	return 0

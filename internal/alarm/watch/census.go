@@ -18,6 +18,10 @@ type census struct {
 	counts map[int]datedCount
 }
 
+func newCensus(plan *roster.Plan, l *ledger.Ledger) *census {
+	return &census{plan: plan, ledger: l, counts: map[int]datedCount{}}
+}
+
 type datedCount struct {
 	ledger.Headcount
 	at roster.Time
@@ -71,6 +75,6 @@ func (w *Watcher) density() roster.Density {
 }
 
 // rulesIn returns an edition's rules for the sensors that a subregion has in service at some time.
-func (o *dangerMonitor) rulesIn(e *edition, s int, at roster.Time) []*danger.Rule {
-	return e.For(o.plan, s, o.census.in(s, at).Usual)
+func (c *census) rulesIn(e *edition, s int, at roster.Time) []*danger.Rule {
+	return e.For(c.plan, s, c.in(s, at).Usual)
 }

@@ -2,10 +2,12 @@ package watch
 
 import (
 	"slices"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/alarm/danger"
+	"example.com/levee/internal/proto/roster"
 )
 
 // A length across a border has its alarm on one side, and may have its highest readings on the other.
@@ -17,9 +19,8 @@ type beyondBorder struct {
 }
 
 // beyondBorders returns those of some time, for a look at the windows with some ends. Those that a neighbour's own alarm follows are left to it.
-// A look at the past calls it without the lock, so it is given the subregion's rules.
-func (o *dangerMonitor) beyondBorders(l evaluation, rules []*danger.Rule, r *danger.Rule, during, ends alarm.Span) (all []beyondBorder) {
-	s, own := l.subregion, l.seen.uncounted(0, r.Measures, during, ends)
+func (j *dangerJudge) beyondBorders(l evaluation, rules []*danger.Rule, r *danger.Rule, during, ends alarm.Span) (all []beyondBorder) {
+	s, own := l.subregion, l.seen.uncounted(0, r.Measures, during)
 	for _, side := range []int{-1, +1} {
 		var widest *danger.Rule
 		for _, other := range rules {
@@ -27,8 +28,8 @@ func (o *dangerMonitor) beyondBorders(l evaluation, rules []*danger.Rule, r *dan
 				widest = other
 			}
 		}
-		if widest != nil && o.ledger.Covers(s+side) {
-			readings := widest.Adjoining(l.seen.uncounted(side, r.Measures, during, ends), side)
+		if widest != nil && j.ledger.Covers(s+side) {
+			readings := widest.Adjoining(l.seen.uncounted(side, r.Measures, during), side)
 			if len(readings) > 0 {
 				all = append(all, beyondBorder{s + side, l.seen.unfollowed(side, r, readings, during.Join(ends))})
 			}
@@ -47,31 +48,45 @@ type shownTimes struct {
 
 // unfollowed drops a neighbour's readings of the times for which it is known to have shown a danger like a rule's.
 func (e *evidence) unfollowed(side int, r *danger.Rule, readings []danger.Reading, during alarm.Span) []danger.Reading {
-	o, s, shown := e.monitor, e.subregion+side, &e.shown[side+1]
-	if len(readings) == 0 || !o.owned.Contains(s) {
+	j, s, shown := e.judge, e.subregion+side, &e.shown[side+1]
+	if len(readings) == 0 || !j.owned.Contains(s) {
 		return readings
 	}
-	// Without the lock it goes by the alarms that the look was prepared with, or later ones. A look that they overtake is tried again.
-	like, overtaken := likeOf(r), e.lock == nil && shown.events != len(o.logOf(s).Events())
-	if during = during.Widen(r.Window()); overtaken || shown.like != *like || shown.during.Join(during) != shown.during {
-		e.locked(func() {
-			log := o.logOf(s)
-			*shown = shownTimes{len(log.Events()), *like, during, log.Stood(during, func(ev *alarm.Event) bool { return ev.Shows(0, like) })}
-		})
+	log, like := j.logOf(s), likeOf(r)
+	if during = during.Widen(r.Window()); shown.events != len(log.Events()) || shown.like != *like || shown.during.Join(during) != shown.during {
+		*shown = shownTimes{len(log.Events()), *like, during, log.Stood(during, func(ev *alarm.Event) bool { return ev.Shows(0, like) })}
 	}
 	return slices.DeleteFunc(readings, func(h danger.Reading) bool {
 		return slices.ContainsFunc(shown.spans, func(t alarm.Span) bool { return t.From.Add(-r.Window()) <= h.Taken && h.Taken <= t.To })
 	})
 }
 
+// peakKey is all that peakOf goes by, within one look.
+type peakKey struct {
+	edition *danger.Book
+	kind    roster.Kind
+	low     bool
+	window  time.Duration
+	during  alarm.Span
+}
+
 // peakOf returns that of a subregion's own readings of some time, and of those beyond its borders.
-func (o *dangerMonitor) peakOf(l evaluation, e *edition, r *danger.Rule, during alarm.Span) *api.Peak {
-	peak := r.Peak(o.plan, l.subregion, l.seen.uncounted(0, r.Measures, during, during))
-	for _, b := range o.beyondBorders(l, o.rulesIn(e, l.subregion, during.To), r, during, during) {
-		if p := r.Peak(o.plan, b.subregion, b.readings); p.Beats(peak) {
+func (j *dangerJudge) peakOf(l evaluation, e *edition, r *danger.Rule, during alarm.Span) *api.Peak {
+	key := peakKey{e.Book, r.Measures, r.Below != nil, r.Window(), during}
+	peak, known := l.seen.peaks[key]
+	if known {
+		return peak
+	}
+	peak = r.Peak(j.plan, l.subregion, l.seen.uncounted(0, r.Measures, during))
+	for _, b := range j.beyondBorders(l, j.census.rulesIn(e, l.subregion, during.To), r, during, during) {
+		if p := r.Peak(j.plan, b.subregion, b.readings); p.Beats(peak) {
 			peak = p
 		}
 	}
+	if l.seen.peaks == nil {
+		l.seen.peaks = map[peakKey]*api.Peak{}
+	}
+	l.seen.peaks[key] = peak
 	return peak
 }
 

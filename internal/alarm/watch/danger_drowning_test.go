@@ -40,7 +40,7 @@ func TestRandomDrowningsCloseNoDangerWhateverTheLag(t *testing.T) {
 				r.look()
 			}
 			if all := r.Sub.Alarms.OfKind(api.Danger); len(all) != 1 || all[0].Open() != drown {
-				t.Errorf("lag %v, over %v, drowned %v: %d episodes, open: %v", lag, over, drown, len(all), r.watcher.danger.openDanger(2) != nil)
+				t.Errorf("lag %v, over %v, drowned %v: %d episodes, open: %v", lag, over, drown, len(all), r.briefed().openDanger(2) != nil)
 			}
 		})
 	}

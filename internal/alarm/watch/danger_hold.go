@@ -2,7 +2,6 @@ package watch
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -12,18 +11,18 @@ import (
 
 // holdOf says whether silence keeps a standing rule from ending, and whether that
 // is news: the alarm must then say so, long before its words are next due.
-func (o *dangerMonitor) holdOf(l evaluation, st stand, silent int) (hold alarm.Hold, news bool) {
+func (j *dangerJudge) holdOf(l evaluation, st stand, silent int) (hold alarm.Hold, news bool) {
 	r, open := st.rule, st.open
 	var heard []danger.Reading
 	if silent > 0 {
-		heard = slices.Clone(o.read(l.subregion, r, r.Window(), l.present))
+		heard = l.seen.read(l.subregion, r, r.Window(), l.present)
 	}
 	switch {
 	case silent == 0:
-		if l.clear && r.Ceased(o.read(l.subregion, r, r.Window(), l.present), 0) && !o.watched(l, r, st.last.KM) {
+		if l.clear && r.CeasedBy(l.seen.Tally(l.subregion, r, l.present), 0) && !j.watched(l, r, st.last.KM) {
 			hold = alarm.HeldThoughCalm
 		}
-	case r.Ceased(heard, 0) && (!r.Ceased(heard, silent) || o.mayCross(l, r, st.last.KM, silent)):
+	case r.Ceased(heard, 0) && (!r.Ceased(heard, silent) || j.mayCross(l, r, st.last.KM, silent)):
 		hold = alarm.HeldThoughCalm
 	case silent > len(heard) && !r.Ceased(nil, silent):
 		hold = alarm.HeldUnseen

@@ -1,10 +1,8 @@
 package watch
 
 import (
-	"slices"
 	"time"
 
-	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/proto/roster"
 )
@@ -45,22 +43,4 @@ func (o *dangerMonitor) postpone(k *look, idle bool) {
 		state.idle[p] = idle && (!listed || state.idle[p])
 	}
 	o.ledger.List(ledger.Postponed, k.subregion, k.first, k.last)
-}
-
-// addsNothing reports whether the alarms have all that a trial's thin windows can give: its level, length, peak and asks.
-func (o *dangerMonitor) addsNothing(k *look, t *trial) bool {
-	if t.unwaited == nil {
-		return false
-	}
-	asks := slices.Clone(t.unwaited.asks)
-	for _, spell := range t.unwaited.spells {
-		own := take(&asks, func(a danger.Ask) bool { return spell.First <= a.At && a.At <= spell.Last })
-		if spell.Last <= t.ends.From {
-			continue
-		}
-		if told := o.toldOf(k.subregion, t.rule, &spell, own); told == nil || o.peakOfSpell(k.evaluation, &t.edition, t.rule, &spell).Beats(told.Peak()) {
-			return false
-		}
-	}
-	return len(asks) == 0
 }

@@ -20,36 +20,36 @@ type margin struct {
 }
 
 // longWindowDue reports whether a rule that has its turn only so often is to be judged now.
-func (o *dangerMonitor) longWindowDue(l evaluation, r *danger.Rule, turn, every int) bool {
-	s, state := l.subregion, &o.reviews[l.subregion-o.owned.First]
+func (j *dangerJudge) longWindowDue(l evaluation, r *danger.Rule, turns turns, every int) bool {
+	s, state := l.subregion, j.briefOf(l.subregion)
 	beyondSince := func(since roster.Time) []danger.Reading {
-		return r.BeyondLimit(l.seen.uncounted(0, r.Measures, danger.Span{From: since, To: l.present}, l.window()))
+		return r.BeyondLimit(l.seen.uncounted(0, r.Measures, danger.Span{From: since, To: l.present}))
 	}
 	// Rules are made anew for the sensors in service, so they are told apart by what they say.
 	isOwn := func(m margin) bool { return danger.Same(m.rule.Threshold, r.Threshold) }
 	state.margins = slices.DeleteFunc(state.margins, func(m margin) bool {
 		age := l.present.Sub(m.since)
-		return age < 0 || age > o.plan.Lag+2*m.rule.Step() // the clock has jumped, or the rule has gone
+		return age < 0 || age > j.plan.Lag+2*m.rule.Step() // the clock has jumped, or the rule has gone
 	})
-	if i := slices.IndexFunc(state.margins, isOwn); i >= 0 && (turn+s)%every != 0 {
+	if i := slices.IndexFunc(state.margins, isOwn); i >= 0 && !turns.include(every, s) {
 		m := state.margins[i]
-		if fresh := beyondSince(m.since); len(fresh) < m.beyond+max(1, m.lacks) || !o.mayAdd(l, r, fresh, turn) {
+		if fresh := beyondSince(m.since); len(fresh) < m.beyond+max(1, m.lacks) || !j.mayAdd(l, r, fresh, turns) {
 			return false
 		}
 	}
-	since := view.WatermarkAt(o.plan, l.present)
+	since := view.WatermarkAt(j.plan, l.present)
 	state.margins = slices.DeleteFunc(state.margins, isOwn)
-	state.margins = append(state.margins, margin{r, r.Lacks(o.read(s, r, r.Window(), l.present)), len(beyondSince(since)), since})
+	state.margins = append(state.margins, margin{r, r.Lacks(l.seen.read(s, r, r.Window(), l.present)), len(beyondSince(since)), since})
 	return true
 }
 
 // mayAdd reports whether some readings beyond a rule's limit may be news: it has no alarm, or one of them lies outside that or beats its peak.
-func (o *dangerMonitor) mayAdd(l evaluation, r *danger.Rule, fresh []danger.Reading, turn int) bool {
-	st := o.standsAs(l.subregion, r)
+func (j *dangerJudge) mayAdd(l evaluation, r *danger.Rule, fresh []danger.Reading, turns turns) bool {
+	st := j.standsAs(l.subregion, r)
 	if st == nil {
 		return true
 	}
-	outside := func(h danger.Reading) bool { return h.Placed && !st.last.KM.Contains(o.plan.KM(l.subregion, h.X)) }
-	return turn%int(danger.Step/view.Heartbeat) == 0 &&
-		(slices.ContainsFunc(fresh, outside) || r.Peak(o.plan, l.subregion, fresh).Beats(st.open.Peak()))
+	outside := func(h danger.Reading) bool { return h.Placed && !st.last.KM.Contains(j.plan.KM(l.subregion, h.X)) }
+	return turns.include(dueEvery, 0) &&
+		(slices.ContainsFunc(fresh, outside) || r.Peak(j.plan, l.subregion, fresh).Beats(st.open.Peak()))
 }

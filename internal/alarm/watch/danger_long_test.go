@@ -18,7 +18,8 @@ func TestARuleWithALongWindowAlarmsInTheSecondThatItIsMet(t *testing.T) {
 		})
 		turn := 28 // that is subregion 2's, and its next is 30 s later
 		for _, id := range r.Plan.Members(2) {
-			if r.watcher.WatchDanger(r.Sub, turn); turn == 28+rule.Count {
+			r.watcher.WatchDanger(r.Sub, turn)
+			if parttest.Finish(r.watcher.JudgeDanger); turn == 28+rule.Count {
 				break
 			}
 			if r.Plan.Kind(id) == roster.Pressure {
@@ -29,7 +30,7 @@ func TestARuleWithALongWindowAlarmsInTheSecondThatItIsMet(t *testing.T) {
 				turn++
 			}
 		}
-		if r.watcher.danger.openDanger(2) == nil {
+		if r.briefed().openDanger(2) == nil {
 			t.Errorf("%v has no alarm", rule)
 		}
 	}
@@ -45,11 +46,11 @@ func TestALongWindowIsReadWholeOnlyInItsTurnThoughSensorsAreRetired(t *testing.T
 	}
 	r.After(2 * time.Minute)
 	const every = 30
-	for turn, o := 28, &r.watcher.danger; turn < 100; turn++ {
+	for turn, j := 28, r.briefed(); turn < 100; turn++ {
 		r.After(time.Second)
 		l, _ := r.watcher.evaluate(r.Sub)
-		l = o.complete(l)
-		if due := o.longWindowDue(l, o.rulesIn(o.rules.current(), 2, l.present)[0], turn, every); due != (turn%every == 28) {
+		l = j.begin(r.watcher.danger.complete(l), j.tallies, 0, nil)
+		if due := j.longWindowDue(l, j.census.rulesIn(j.rules.current(), 2, l.present)[0], turns{turn, turn}, every); due != (turn%every == 28) {
 			t.Fatalf("in turn %d, due is %v", turn, due)
 		}
 	}

@@ -2,22 +2,17 @@ package watch
 
 import (
 	"slices"
-	"sync"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/ledger"
+	"example.com/levee/internal/ledger/observed"
 	"example.com/levee/internal/proto/roster"
 )
 
-// A look at ten minutes of a flood takes tens of milliseconds. So it is prepared under the process's lock, its rules are
-// tried without that, and what they have found is recorded under it again. If the alarms have changed meanwhile, they are tried anew.
-//
-// A reading that arrives meanwhile lists its period again. Until the look is over, its periods are on the docket
+// A reading that arrives during a look lists its period again. Until the look is over, its periods are on the docket
 // of those that were judged in part, so that neither a restart nor a segment takes them for judged.
-
-// triesAside is how often a rule is tried without the lock. After that nothing can overtake it.
-const triesAside = 3
 
 // look is one look at some of a subregion's past periods.
 type look struct {
@@ -28,31 +23,28 @@ type look struct {
 	// patient says that it may put windows off until the backlog has settled. askedLate is the review's, as the look began.
 	patient   bool
 	askedLate [3]roster.Time
-	// trials are those that are yet to be concluded, in order. They rest on so many events.
-	trials []trial
-	events int
-	met    bool
+	// recent says that its periods are among those that the present is judged with.
+	recent bool
+	// pass is the one that it is a part of, or nil.
+	pass *pass
+	// trials are in the order in which they are tried. The judge leaves them as they are, and sets only the outcome.
+	trials  []trial
+	outcome *outcome
 }
 
-// trial holds one rule against the windows with some ends.
-type trial struct {
-	edition edition
-	rule    *danger.Rule
-	ends    alarm.Span
-	tries   int
+// outcome is what a look has found, besides events.
+type outcome struct {
+	// met says that a rule was, and news that the alarms did not have all of that.
+	met, news bool
+	// putOff says that some window must be judged again, and idle that none of those can add to the alarms.
+	putOff, idle bool
+}
 
-	// from is where it begins, to know whether the rule was standing. It is earlier than the ends if they are old.
-	from    roster.Time
-	atLeast int
-	given   danger.Case
-
-	spells []danger.Spell
-	asks   []danger.Ask
-	// thin and unsure say that the spells and the asks have had to leave a window out.
-	thin, unsure bool
-	hasSpells    bool
-	// unwaited is then the same trial with none left out, as it will be once they have waited.
-	unwaited *trial
+// waits reports whether a late danger that a trial finds is put off. A backlog can come in pieces,
+// each of which would ask. Once one has, the others wait until they can be seen together.
+func (k *look) waits(t *trial) bool {
+	return k.patient && k.present.Sub(t.ends.To) > reviewAtOnce &&
+		slices.ContainsFunc(k.askedLate[levelOf(t.rule):], func(asked roster.Time) bool { return k.now.Sub(asked).Abs() < postponeAtMost })
 }
 
 // beginLook takes periods off a docket, to try the rules of their time on every window that holds part of them.
@@ -62,6 +54,7 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 	o.ledger.List(ledger.Partial, s, first, last)
 	latest := o.judgedUpTo(l)
 	k := &look{evaluation: l, first: first, last: last, readFrom: o.readFrom(s), patient: d == ledger.Arrived, askedLate: o.reviews[s-o.owned.First].askedLate}
+	k.recent = first >= o.firstRecent(o.plan.PeriodAt(latest)-1)
 	addTrials := func(e *edition, inService [roster.Kinds]int, began, from, to roster.Time) {
 		for _, r := range gravestFirst(e.For(o.plan, s, inService)) {
 			to := min(to, until.Add(r.Window()))
@@ -73,7 +66,7 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 				t := trial{edition: *e, rule: r, ends: ends, from: from}
 				if !o.onTime(l, from.Add(-o.headStart())) {
 					if t.from = max(from.Add(-reviewAtOnce), began); k.patient {
-						t.atLeast = int(mostlyHeard * danger.UsualOf(o.plan, o.census.in(s, until).Usual[r.Measures], r.Window()))
+						t.atLeast = int(mostlyHeard * observed.UsualOf(o.plan, o.census.in(s, until).Usual[r.Measures], r.Window()))
 					}
 				}
 				// The last few readings of a window that has mostly expired can meet any share. The first whole one holds them too.
@@ -96,97 +89,38 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 	return k
 }
 
-// eventsAround counts those of a subregion and its owned neighbours. Until the process restarts, that only rises.
-func (o *dangerMonitor) eventsAround(s int) (count int) {
-	for near := max(s-1, o.owned.First); near <= min(s+1, o.owned.Last); near++ {
-		count += len(o.logOf(near).Events())
-	}
-	return count
-}
-
-// prepare gives the trials the alarms as they are. What it returns tries them, and must be called without the lock.
-func (o *dangerMonitor) prepare(k *look, lock sync.Locker) (try func()) {
-	k.events = o.eventsAround(k.subregion)
-	clear(k.seen.shown[:])
-	for i := range k.trials {
-		o.brief(k, &k.trials[i])
-	}
-	return func() {
-		k.seen.lock = lock
-		for i := range k.trials {
-			k.trials[i].try()
-		}
-		k.seen.lock = nil
-	}
-}
-
-func (o *dangerMonitor) brief(k *look, t *trial) {
-	t.given = o.caseOf(k.evaluation, &t.edition, t.rule, alarm.Span{From: t.from, To: t.ends.To})
-	t.given.AtLeast = t.atLeast
-}
-
-// try finds the spells only once, since they owe nothing to the alarms.
-func (t *trial) try() {
-	r, c := t.rule, &t.given
-	whole := trial{rule: r, ends: t.ends, from: t.from, given: *c}
-	whole.given.AtLeast, whole.given.Stood = 0, slices.Clone(c.Stood)
-	if !t.hasSpells {
-		t.spells, t.thin = r.Spells(c.Heard(0, t.from.Add(-r.Window()), t.ends.To), t.from, t.ends.To, c.AtLeast, c.Beside(r))
-		t.hasSpells = true
-	}
-	for _, spell := range t.spells {
-		c.Stood = append(c.Stood, alarm.Span{From: spell.First, To: spell.Last})
-	}
-	t.asks, t.unsure = r.Uncovered(*c, t.ends.From, t.ends.To)
-	if t.unwaited = nil; c.AtLeast > 0 && (t.thin || t.unsure) {
-		whole.try()
-		t.unwaited = &whole
-	}
-}
-
-// conclude records what the trials have found, for as long as the alarms are those that they were given. It reports whether the look is over.
-func (o *dangerMonitor) conclude(k *look, now evaluation) (over bool) {
-	now.seen = k.seen
-	for k.evaluation = now; len(k.trials) > 0; k.trials = k.trials[1:] {
-		t := &k.trials[0]
-		if k.events != o.eventsAround(k.subregion) {
-			if t.tries++; t.tries < triesAside {
-				return false
-			}
-			o.brief(k, t)
-			t.try()
-		}
-		if waits := o.tellFindings(k, t); waits || t.thin || t.unsure {
-			o.postpone(k, !waits && o.addsNothing(k, t))
-		}
+// endLook is for one whose findings have been filed.
+func (o *dangerMonitor) endLook(k *look) {
+	if k.outcome.putOff {
+		o.postpone(k, k.outcome.idle)
 	}
 	if whole := max(k.first, k.readFrom); whole <= k.last {
 		o.ledger.Strike(ledger.Partial, k.subregion, whole, k.last)
 	}
-	return true
+	if k.recent {
+		o.restInFlood(k)
+	}
+	o.looking = nil
+	if o.relistPartial(k.subregion, o.readFrom(k.subregion)); k.outcome.met && o.lastWasOlder {
+		o.ration = 0
+	}
 }
 
-// tellFindings reports whether one has been put off.
-func (o *dangerMonitor) tellFindings(k *look, t *trial) (putOff bool) {
-	e, r := &t.edition, t.rule
-	k.met = k.met || len(t.spells) > 0
-	// A backlog can come in pieces, each of which would ask. Once one has, the others wait until they can be seen together.
-	waits := k.patient && k.present.Sub(t.ends.To) > reviewAtOnce &&
-		slices.ContainsFunc(k.askedLate[levelOf(r):], func(asked roster.Time) bool { return k.now.Sub(asked).Abs() < postponeAtMost })
-	for i := range t.spells {
-		spell := &t.spells[i]
-		own := take(&t.asks, func(a danger.Ask) bool { return spell.First <= a.At && a.At <= spell.Last })
-		if spell.Last > t.ends.From && !o.tell(k.evaluation, e, r, spell, own, waits) {
-			putOff = true
+// restInFlood bounds what late readings cost where they only confirm an alarm. In an overload they never stop coming, and a look
+// through a flood is dear. So the more such subregions there are, the longer each rests. Its present is judged meanwhile,
+// and so is each period as it falls due. Older ones wait only where the alarm can get no graver.
+func (o *dangerMonitor) restInFlood(k *look) {
+	state, open := o.reviewOf(k.subregion), o.logOf(k.subregion).Latest(api.Danger)
+	state.confirms, state.dueRests = k.outcome.met && !k.outcome.news && open != nil, 0
+	if !state.confirms {
+		return
+	}
+	for i := range o.reviews {
+		if o.reviews[i].confirms {
+			state.dueRests = min(state.dueRests+restEachFlood, restInFloodAtMost)
 		}
 	}
-	// What is left is growth while the rule stood and was not met.
-	for _, a := range t.asks {
-		then := k.evaluation
-		if then.present = a.At; !o.raiseUnmet(then, r, []danger.Ask{a}) {
-			at := r.DateOfGrowth(t.given, a)
-			o.tell(k.evaluation, e, r, &danger.Spell{First: at, Last: at, Worst: t.given.Heard(0, at.Add(-r.Window()), at)}, []danger.Ask{a}, false)
-		}
+	if k.pass != nil && !slices.ContainsFunc(k.trials, func(t trial) bool { return levelOf(t.rule) > open.DangerLevel() }) {
+		k.pass.rest = max(k.pass.rest, state.dueRests)
 	}
-	return putOff
 }

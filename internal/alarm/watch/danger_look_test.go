@@ -34,7 +34,7 @@ func TestBacklogsShareABudgetAndNoneStarves(t *testing.T) {
 		}
 		for range 10 {
 			taken := 0
-			for aside, _ := r.watcher.JudgePast(); aside != nil; aside, _ = r.watcher.JudgePast() {
+			for aside, _ := r.watcher.JudgeDanger(); aside != nil; aside, _ = r.watcher.JudgeDanger() {
 				aside()
 				taken++
 			}
@@ -59,7 +59,7 @@ func (r *rig) tryLate(value roster.Value) {
 		r.watcher.WatchDanger(r.Sub, 0)
 	}
 	for r.listed(ledger.Arrived, 2, 10, 10) {
-		aside, _ := r.watcher.JudgePast()
+		aside, _ := r.watcher.JudgeDanger()
 		aside()
 	}
 }
@@ -86,12 +86,12 @@ func TestWhatAnotherReplicaAsksDuringALookIsNotAskedAgain(t *testing.T) {
 	r, twin := newFloodRig(t), newFloodRig(t)
 	r.tryLate(1000)
 	twin.tryLate(1000)
-	parttest.Finish(twin.watcher.JudgePast)
+	parttest.Finish(twin.watcher.JudgeDanger)
 	r.After(time.Millisecond)
 	for _, filed := range twin.Records() {
 		r.Sub.Alarms.Add(*filed.Event)
 	}
-	if parttest.Finish(r.watcher.JudgePast); len(twin.Records()) != 1 || len(r.Records()) != 0 {
+	if parttest.Finish(r.watcher.JudgeDanger); len(twin.Records()) != 1 || len(r.Records()) != 0 {
 		t.Errorf("they have filed %+v and %+v", twin.Records(), r.Records())
 	}
 }
@@ -99,9 +99,9 @@ func TestWhatAnotherReplicaAsksDuringALookIsNotAskedAgain(t *testing.T) {
 func TestAlarmsThatKeepChangingCannotKeepALookFromItsEnd(t *testing.T) {
 	r := newFloodRig(t)
 	r.tryLate(1000)
-	for i := range triesAside {
-		r.Office.Raise(r.Layout.Subregion(3), alarm.Finding{Kind: api.Disk, Cause: fmt.Sprint(i)})
-		if aside, _ := r.watcher.JudgePast(); aside != nil {
+	for i := range mostOvertaken + 1 {
+		r.Office.Raise(r.Sub, alarm.Finding{Kind: api.Disk, Cause: fmt.Sprint(i)})
+		if aside, _ := r.watcher.JudgeDanger(); aside != nil {
 			aside()
 		}
 	}
@@ -119,13 +119,13 @@ func TestWhatALookDoesWithoutTheLockLeavesTheCensusAlone(t *testing.T) {
 		r.watcher.WatchDanger(r.Sub, 0)
 	}
 	for r.listed(ledger.Arrived, 2, 10, 10) {
-		aside, _ := r.watcher.JudgePast()
+		aside, _ := r.watcher.JudgeDanger()
 		clear(r.watcher.census.counts)
 		if aside(); len(r.watcher.census.counts) > 0 {
 			t.Fatal("it has counted sensors")
 		}
 	}
-	if parttest.Finish(r.watcher.JudgePast); len(r.Records()) != 1 {
+	if parttest.Finish(r.watcher.JudgeDanger); len(r.Records()) != 1 {
 		t.Errorf("it has filed %+v", r.Records())
 	}
 }

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
-	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
@@ -29,6 +27,9 @@ const (
 	// After a pass through a docket, it rests so long for each look that it took, and at most restLongest.
 	// Readings that trickle in are then judged many at a time, and the work does not grow with their number.
 	restEach, restLongest = 10 * time.Second, 30 * time.Second
+	// Where late readings only confirm an alarm, a subregion rests so long for each such subregion.
+	// The longest rest is less than the minute for which an export waits.
+	restEachFlood, restInFloodAtMost = 500 * time.Millisecond, 45 * time.Second
 	// A backlog waits so long for the records of other replicas, which may have raised its alarms.
 	// The longer wait holds while a holder says that there are more of them.
 	recordsSoonest, recordsLatest = 3 * time.Second, 15 * time.Second
@@ -54,10 +55,18 @@ type review struct {
 	idle map[roster.Period]bool
 	// askedLate is when it last asked about a late danger of each level.
 	askedLate [3]roster.Time
-	// margins are those of the rules with long windows.
-	margins []margin
+	// confirms says that its last look at recent periods found a rule met, and nothing that its alarm had not shown.
+	confirms bool
+	// The period that is due last had a look at dueLookAt, and has no other for dueRests. lookedDue is that period.
+	lookedDue roster.Period
+	dueLookAt roster.Time
+	dueRests  time.Duration
+	// overtaken is how often in a row its findings have been dropped.
+	overtaken int
 	// expired is since when the queue of expired readings has had any, or 0.
 	expired roster.Time
+	// expiredDue says that a stretch of it is to be judged in the next round.
+	expiredDue bool
 }
 
 // passes gives a docket's recent periods one of their own, so that they wait for no backlog.
@@ -79,24 +88,16 @@ type pass struct {
 	followed map[roster.Period]bool
 }
 
-// lateAfter is how old a window must be for its alarm to be late.
-func (o *dangerMonitor) lateAfter() time.Duration { return o.plan.Lag + o.plan.Period + 10*time.Second }
-
-// judgedUpTo is where the newest window of a look at the past ends. That is the watermark, unless the lag is long.
-func (o *dangerMonitor) judgedUpTo(l evaluation) roster.Time {
-	return view.WatermarkAt(o.plan, l.present.Add(o.headStart()))
-}
-
-// headStart is how long before the watermark a period has its first look.
-func (o *dangerMonitor) headStart() time.Duration { return max(0, o.plan.Lag-longestWait) }
-
-// lookBack decides which of a subregion's dockets are ready to be judged. JudgePast does that.
+// lookBack decides which of a subregion's dockets are ready to be judged. JudgeDanger does that.
 func (o *dangerMonitor) lookBack(l evaluation) {
 	o.retry(l)
 	s, state := l.subregion, &o.reviews[l.subregion-o.owned.First]
 	due := o.plan.PeriodAt(o.judgedUpTo(l)) - 1
 	state.due = due
 	_, _, state.justDue = o.ledger.Listed(ledger.Arrived, s, due, due)
+	if due == state.lookedDue && l.now.Sub(state.dueLookAt).Abs() < state.dueRests {
+		state.justDue = false
+	}
 	state.overdue = o.plan.PeriodAt(view.WatermarkAt(o.plan, l.present)) - 1
 	_, _, state.justOverdue = o.ledger.Listed(ledger.Postponed, s, state.overdue, min(state.overdue, due-1))
 	readFrom := o.readFrom(s)
@@ -122,26 +123,19 @@ func (o *dangerMonitor) lookBack(l evaluation) {
 
 func (p *passes) setOpen(open bool) { p.recent.open, p.older.open = open, open }
 
-// JudgePast takes one step at judging late readings, as a budget.Task. It must be run again after WatchDanger, and once for each ration.
-func (w *Watcher) JudgePast() (aside func(), more bool) {
+// lookOfRound returns the look that was overtaken in the last round, or else the next. It returns nil if there is none, or it may not be taken now.
+func (w *Watcher) lookOfRound() *look {
 	o := &w.danger
-	if k := o.looking; k != nil {
-		l, may := w.lookingBack(k.subregion)
-		if !may {
-			return nil, false
-		}
-		if !o.conclude(k, l) {
-			return o.prepare(k, w.host), true
-		}
-		o.looking = nil
-		if o.relistPartial(k.subregion, o.readFrom(k.subregion)); k.met && o.lastWasOlder {
-			o.ration = 0
-		}
+	if o.looking == nil {
+		o.looking = w.nextLook()
+		return o.looking
 	}
-	if o.looking = w.nextLook(); o.looking == nil {
-		return nil, false
+	l, may := w.lookingBack(o.looking.subregion)
+	if !may {
+		return nil
 	}
-	return o.prepare(o.looking, w.host), true
+	o.looking.evaluation = l
+	return o.looking
 }
 
 // lookingBack returns the evaluation for a look at a subregion's past, and whether that may be taken now.
@@ -204,7 +198,7 @@ func (o *dangerMonitor) firstRecent(due roster.Period) roster.Period {
 
 func (o *dangerMonitor) nextRecent(l evaluation, state *review) *look {
 	if state.justDue {
-		state.justDue = false
+		state.justDue, state.lookedDue, state.dueLookAt = false, state.due, l.now
 		return o.beginLook(l, ledger.Arrived, state.due, state.due)
 	}
 	if state.justOverdue {
@@ -304,6 +298,7 @@ func (o *dangerMonitor) nextOf(l evaluation, d ledger.Docket, p *pass, from, due
 			p.began = l.now
 		}
 		k = o.beginLook(l, d, first, last)
+		k.pass = p
 	}
 	if _, _, more := o.ledger.Listed(d, l.subregion, max(from, p.next), due-1); !more {
 		covered := l.now
@@ -314,68 +309,6 @@ func (o *dangerMonitor) nextOf(l evaluation, d ledger.Docket, p *pass, from, due
 	}
 	p.open = p.open && k != nil
 	return k
-}
-
-// take moves some asks out of a list.
-func take(asks *[]danger.Ask, which func(danger.Ask) bool) (taken []danger.Ask) {
-	for _, a := range *asks {
-		if which(a) {
-			taken = append(taken, a)
-		}
-	}
-	*asks = slices.DeleteFunc(*asks, which)
-	return taken
-}
-
-func (o *dangerMonitor) onTime(l evaluation, t roster.Time) bool {
-	return l.present.Sub(t) <= o.lateAfter()+o.plan.Period
-}
-
-// tell records a spell's asks, and whatever else it adds to the subregion's alarms. It reports false if a late one has to wait.
-func (o *dangerMonitor) tell(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell, asks []danger.Ask, waits bool) bool {
-	s, log, during := l.subregion, o.logOf(l.subregion), alarm.Span{From: spell.First, To: spell.Last}
-	if l.present.Sub(spell.Last) <= o.lateAfter() && o.rules.current().Fits(s, r.Threshold) { // it is recent enough to stand
-		fresh, then := take(&asks, func(a danger.Ask) bool { return o.onTime(l, a.At) }), l
-		// A look that is ahead of the watermark can find minutes of a spell at once, and none of that is late.
-		if then.present = spell.First; o.headStart() > 0 && o.onTime(l, spell.First) && log.StoodThroughout(then.window(), levelOf(r), likeOf(r)) == nil {
-			o.raise(then, r, take(&fresh, func(a danger.Ask) bool { return a.At <= spell.First }))
-		}
-		if then.present = spell.Last; len(fresh) > 0 || log.StoodThroughout(then.window(), levelOf(r), likeOf(r)) == nil {
-			o.raise(then, r, fresh)
-		}
-	}
-	m := &alarm.Measure{Rule: new(r.Threshold), Stirring: roster.Span{First: s, Last: s}, Peak: o.peakOfSpell(l, e, r, spell)}
-	if told := o.toldOf(s, r, spell, asks); told != nil {
-		if m.Peak.Beats(told.Peak()) {
-			o.record(s, told[0].Amendment(l.date, m))
-		}
-		return true
-	}
-	if waits {
-		return false
-	}
-	m.GoesOn = slices.ContainsFunc(log.OfKind(alarm.LateDanger), func(e alarm.Episode) bool {
-		return e.Lasted().Overlaps(during) && slices.ContainsFunc(asks, func(a danger.Ask) bool { return a.At > e.AskedAt() })
-	})
-	places := r.Places(o.plan, s, spell.Worst)
-	m.Rate = r.RateAt(o.plan, s, spell.Worst, places...)
-	o.reviews[s-o.owned.First].askedLate[levelOf(r)] = l.now
-	o.recordAsking(s, &alarm.Event{At: l.date, Step: alarm.Raise, During: during, Measure: m, Finding: alarm.Finding{Kind: alarm.LateDanger,
-		Cause: causeOf(r), Name: r.Name, Reason: r.Explain(s, spell.Worst), KM: hull(places), Extent: alarm.DangerExtent(r.Level, m.Peak)}}, asks)
-	return true
-}
-
-func (o *dangerMonitor) peakOfSpell(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell) *api.Peak {
-	return o.peakOf(l, e, r, alarm.Span{From: spell.First.Add(-r.Window()), To: spell.Last})
-}
-
-// toldOf returns the alarms that have shown all of a spell and made its asks, or nil.
-func (o *dangerMonitor) toldOf(s int, r *danger.Rule, spell *danger.Spell, asks []danger.Ask) alarm.Incident {
-	told := o.logOf(s).StoodThroughout(alarm.Span{From: spell.First, To: spell.Last}, levelOf(r), likeOf(r))
-	if told == nil || !told.Repeats(asks, o.plan.InForce().Remind) {
-		return nil
-	}
-	return told
 }
 
 // BacklogAt returns when late readings of an owned subregion were last waiting to be judged, or 0.

@@ -45,7 +45,7 @@ func (r *rig) secondsUntilAlarmed(l evaluation, each func(second int)) (second i
 		each(second)
 		l.subregion, l.now, l.date = 2, r.Now(), r.Now()
 		r.watcher.danger.watch(l, 0)
-		parttest.Finish(r.watcher.JudgePast)
+		parttest.Finish(r.watcher.JudgeDanger)
 	}
 	return second - 1
 }
@@ -305,7 +305,7 @@ func TestADrainingBacklogHasAKnownFloodJudgedSeldomAndHidesNothing(t *testing.T)
 				r.Ledger.List(ledger.Arrived, 2, 0, 179)
 				r.watcher.danger.watch(evaluation{subregion: 2, now: r.Now(), date: r.Now(), clear: true}, 0)
 				parttest.Finish(func() (func(), bool) {
-					aside, more := r.watcher.JudgePast()
+					aside, more := r.watcher.JudgeDanger()
 					if k := r.watcher.danger.looking; k != nil && k.first <= 60 && 60 <= k.last && slices.ContainsFunc(k.trials, func(t trial) bool { return t.rule.Name == "high" }) {
 						tried++
 					}

@@ -30,55 +30,57 @@ func gravestFirst(rules []*danger.Rule) []*danger.Rule {
 }
 
 func hasRule(rules []*danger.Rule, r *danger.Rule) bool {
-	return slices.ContainsFunc(rules, func(o *danger.Rule) bool { return danger.Same(o.Threshold, r.Threshold) })
+	return slices.ContainsFunc(rules, func(other *danger.Rule) bool { return danger.Same(other.Threshold, r.Threshold) })
 }
 
 // openDanger returns the subregion's episode that was raised on time and still stands, or nil.
-func (o *dangerMonitor) openDanger(s int) *alarm.Episode {
-	if last := o.logOf(s).Latest(api.Danger); last != nil && last.Open() {
+func (j *dangerJudge) openDanger(s int) *alarm.Episode {
+	if last := j.logOf(s).Latest(api.Danger); last != nil && last.Open() {
 		return last
 	}
 	return nil
 }
 
 // standing returns the rules that stand in a subregion, in force or not.
-func (o *dangerMonitor) standing(s int) (all []stand) {
-	open := o.openDanger(s)
+func (j *dangerJudge) standing(s int) []stand {
+	b := j.briefOf(s)
+	if b.standing != nil {
+		return b.standing
+	}
+	b.standing = []stand{}
+	open := j.openDanger(s)
 	if open == nil {
 		return nil
 	}
 	for _, f := range open.Standing {
 		last := open.LastRaise(f.Cause)
-		if t := o.judgedBy(s, last); t != nil {
-			if r, err := danger.Restore(o.plan, api.Rule{Name: cmp.Or(f.Name, f.Cause), Threshold: *t}); err == nil {
-				all = append(all, stand{r, open, last})
+		if t := j.judgedBy(s, last); t != nil {
+			if r, err := danger.Restore(j.plan, api.Rule{Name: cmp.Or(f.Name, f.Cause), Threshold: *t}); err == nil {
+				b.standing = append(b.standing, stand{r, open, last})
 			}
 		}
 	}
-	return all
+	return b.standing
 }
 
 // standsAs returns how a rule stands in a subregion, or nil.
-func (o *dangerMonitor) standsAs(s int, r *danger.Rule) *stand {
-	if open := o.openDanger(s); open != nil {
-		for _, f := range open.Standing {
-			last := open.LastRaise(f.Cause)
-			if t := o.judgedBy(s, last); t != nil && danger.Same(*t, r.Threshold) {
-				return &stand{r, open, last}
-			}
+func (j *dangerJudge) standsAs(s int, r *danger.Rule) *stand {
+	for _, st := range j.standing(s) {
+		if danger.Same(st.rule.Threshold, r.Threshold) {
+			return &stand{r, st.open, st.last}
 		}
 	}
 	return nil
 }
 
 // judgedBy returns the rule of a Raise, or nil. An earlier release's is looked up in the edition that it names.
-func (o *dangerMonitor) judgedBy(s int, ev *alarm.Event) *api.Threshold {
+func (j *dangerJudge) judgedBy(s int, ev *alarm.Event) *api.Threshold {
 	if ev.Measure == nil {
 		return nil
 	} else if ev.Measure.Rule != nil {
 		return ev.Measure.Rule
 	}
-	for _, r := range o.rules.asOf(ev.Measure.Rules).In(s) {
+	for _, r := range j.rules.asOf(ev.Measure.Rules).In(s) {
 		if r.Name == ev.Cause {
 			return &r.Threshold
 		}
@@ -87,8 +89,8 @@ func (o *dangerMonitor) judgedBy(s int, ev *alarm.Event) *api.Threshold {
 }
 
 // follows reports whether a rule watches the growth of the danger that a Raise has shown. That is its own, or one of its class whose rule has been taken away.
-func (o *dangerMonitor) follows(s int, inForce []*danger.Rule, r *danger.Rule, ev *alarm.Event) bool {
-	t := o.judgedBy(s, ev)
+func (j *dangerJudge) follows(s int, inForce []*danger.Rule, r *danger.Rule, ev *alarm.Event) bool {
+	t := j.judgedBy(s, ev)
 	return t != nil && danger.SameClass(*t, r.Threshold) &&
-		(danger.Same(*t, r.Threshold) || !slices.ContainsFunc(inForce, func(o *danger.Rule) bool { return danger.Same(*t, o.Threshold) }))
+		(danger.Same(*t, r.Threshold) || !slices.ContainsFunc(inForce, func(other *danger.Rule) bool { return danger.Same(*t, other.Threshold) }))
 }

@@ -100,10 +100,13 @@ func TestRandomStoriesLeaveNothingUncovered(t *testing.T) {
 				r.look()
 			}
 
-			o, all := &r.watcher.danger, alarm.Span{From: r.Plan.PeriodStart(first), To: r.Plan.PeriodStart(last + 10)}
-			o.rules.during(all.From, all.To, roster.Never, func(e *edition, _, from, to roster.Time) {
+			j, all := r.briefed(), alarm.Span{From: r.Plan.PeriodStart(first), To: r.Plan.PeriodStart(last + 10)}
+			afresh := j.begin(evaluation{subregion: 2}, danger.NewTallies(r.Plan, j.source()), 0, nil)
+			j.rules.during(all.From, all.To, roster.Never, func(e *edition, _, from, to roster.Time) {
 				for _, rule := range e.In(2) {
-					if asks, _ := rule.Uncovered(o.caseOf(evaluation{subregion: 2, seen: o.evidenceOf(2)}, e, rule, all), from, to); asks != nil {
+					c := j.caseOf(afresh, e, rule, all)
+					c.Tallies = nil // so that it remembers nothing
+					if asks, _ := rule.Uncovered(c, from, to); asks != nil {
 						t.Errorf("of %+v, this is left: %+v", waters, asks)
 					}
 				}

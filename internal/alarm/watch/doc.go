@@ -4,6 +4,11 @@
 // What stands is in the subregions' office logs, so replicas and restarts carry on each other's alarms.
 // The process calls each Watch method once a heartbeat, for each subregion if it takes one.
 //
+// # Danger
+//
+// All else here needs the process's lock, but danger is judged without it. The dangerMonitor has the lock: it says what
+// is to be judged, and files what is found. The dangerJudge has the tallies, and copies of the alarms. They take turns.
+//
 // # Late findings
 //
 // Readings that are less than a minute late, or that still meet the rule, open an ordinary alarm. That takes in any

@@ -49,8 +49,6 @@ func (r *rig) Facts(*view.Subregion) availability.Facts      { return r.facts }
 func (r *rig) Condition(*view.Subregion) availability.Reason { return r.condition }
 func (*rig) Judges(*view.Subregion) (bool, bool)             { return true, false }
 func (*rig) ReadFrom(int) roster.Period                      { return 0 }
-func (*rig) Lock()                                           {}
-func (*rig) Unlock()                                         {}
 func (*rig) Checkpoint()                                     {}
 
 func (r *rig) Revise(a *api.Action, c revision.Change) error {
@@ -106,9 +104,15 @@ func (r *rig) look() *alarm.Event {
 	return nil
 }
 
+// briefed returns the judge, who knows the alarms as they are.
+func (r *rig) briefed() *dangerJudge {
+	r.watcher.briefJudge()
+	return r.watcher.danger.judge
+}
+
 // standing returns the last Raise of a rule that stands in subregion 2, or nil.
 func (r *rig) standing(name string) *alarm.Event {
-	for _, st := range r.watcher.danger.standing(2) {
+	for _, st := range r.briefed().standing(2) {
 		if st.rule.Name == name {
 			return st.last
 		}
@@ -147,5 +151,5 @@ func (r *rig) dangerAsks() (asks int) {
 // watchDanger judges a subregion's present, and as much of the past as is due.
 func (r *rig) watchDanger(sub *view.Subregion) {
 	r.watcher.WatchDanger(sub, 0)
-	parttest.Finish(r.watcher.JudgePast)
+	parttest.Finish(r.watcher.JudgeDanger)
 }

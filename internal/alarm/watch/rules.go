@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -14,7 +15,7 @@ import (
 type rulebook struct {
 	plan      *roster.Plan
 	revisions *revision.Book
-	// editions is oldest first, as of state. The first is the scenario's.
+	// editions is oldest first, as of state. The first is the scenario's. They are never changed in place, since the judge shares them.
 	editions []edition
 	state    *revision.State
 	// unreadable says why the last rules that were applied are not in force, if they are not.
@@ -44,7 +45,7 @@ func (b *rulebook) follow() {
 		if next < len(b.editions) && b.editions[next].applied == applied {
 			next++
 		} else if book, err := danger.Read(b.plan, rules, roster.TimeOf(applied.At.UTC())); err == nil {
-			b.editions, next = append(b.editions[:next], edition{book, applied, rules.Edition(applied)}), next+1
+			b.editions, next = append(slices.Clip(b.editions[:next]), edition{book, applied, rules.Edition(applied)}), next+1
 		} else {
 			b.unreadable = fmt.Sprintf("the rules of revision %d cannot be read, and are not in force: %v", applied.Revision, err)
 		}

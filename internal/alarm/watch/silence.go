@@ -143,22 +143,6 @@ func recordedDead(sub *view.Subregion, silent []api.Sensor) []api.Sensor {
 	return nil
 }
 
-// deadIn returns the sensors that are known to have taken no reading since some time, wherever those of a subregion can have walked.
-func (w *Watcher) deadIn(s int, since roster.Time) map[roster.SensorID]bool {
-	dead := map[roster.SensorID]bool{}
-	for near := range w.plan.Around(s).All {
-		if !w.layout.Owned.Contains(near) {
-			continue
-		}
-		for _, sensor := range w.states.Of(w.layout.Subregion(near)).silence.dead {
-			if sensor.LastHeard == nil || roster.TimeOf(sensor.LastHeard.UTC()) < since {
-				dead[roster.SensorID(sensor.Sensor)] = true
-			}
-		}
-	}
-	return dead
-}
-
 // silenceHold goes by the sensors in service when the alarm opened, so that to retire its own does not prolong it.
 func (w *Watcher) silenceHold(sub *view.Subregion) time.Duration {
 	open := sub.Alarms.Standing(api.Silence, "")

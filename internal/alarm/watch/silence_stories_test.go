@@ -167,11 +167,11 @@ func TestTheDefaultRulesCountTheSensorsInService(t *testing.T) {
 	for _, member := range []int{11, 21, 61, 71, 111, 121, 161, 171} {
 		f.retire(f.members[member])
 	}
-	if f.run(2*time.Minute, look); f.dangerAsks() > asked || strings.Contains(f.watcher.danger.openDanger(2).Reason, "taken away") {
+	if f.run(2*time.Minute, look); f.dangerAsks() > asked || strings.Contains(f.briefed().openDanger(2).Reason, "taken away") {
 		t.Errorf("further retirements make it %+v", alarm.Group(f.Sub.Alarms.Episodes()))
 	}
 	f.wet = nil
-	if f.run(6*time.Minute, look); f.watcher.danger.openDanger(2) != nil {
+	if f.run(6*time.Minute, look); f.briefed().openDanger(2) != nil {
 		t.Error("sensors that were retired before the flood hold its alarm open")
 	}
 }

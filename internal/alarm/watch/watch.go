@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,8 +19,6 @@ import (
 
 // Host is what a Watcher needs of its process.
 type Host interface {
-	// Locker is the process's lock. Only the work that JudgePast sets aside takes it.
-	sync.Locker
 	// Condition returns what the latest replies say of a subregion's storage, leaving out claims of a moment.
 	Condition(*view.Subregion) availability.Reason
 	// Facts returns all that bears on its availability.
@@ -109,10 +106,11 @@ type subregionState struct {
 func New(e view.Env, detector *detect.Detector, rules *danger.Book, o Office, host Host) *Watcher {
 	w := &Watcher{plan: e.Plan, index: e.Index, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger, revisions: e.Revisions, detector: detector,
 		office: o, host: host, states: view.NewTable[subregionState](e.Layout), vitals: map[message.Addr]api.Vitals{}, controls: map[int]*controlHealth{}}
-	w.census = &census{plan: e.Plan, ledger: e.Ledger, counts: map[int]datedCount{}}
-	w.danger = dangerMonitor{plan: e.Plan, ledger: e.Ledger, census: w.census, dead: w.deadIn, downSince: w.downSince, owned: e.Layout.Owned, calmSince: map[standingRule]calm{}, reviews: make([]review, e.Layout.Owned.Len()),
+	w.census = newCensus(e.Plan, e.Ledger)
+	w.danger = dangerMonitor{timing: timing{e.Plan}, ledger: e.Ledger, census: w.census, owned: e.Layout.Owned, reviews: make([]review, e.Layout.Owned.Len()),
+		judge:    newDangerJudge(e.Plan, e.Ledger, e.Layout.Owned, e.Layout.Followed),
 		rules:    rulebook{plan: e.Plan, revisions: e.Revisions, editions: []edition{{Book: rules}}, retrials: retrials{disk: e.Disk, checkpoint: host.Checkpoint}},
-		readFrom: host.ReadFrom, undisturbed: w.undisturbed, restored: o.RestoredBefore,
+		readFrom: host.ReadFrom, now: e.Clock.Now,
 		logOf:  func(s int) *alarm.Log { return e.Layout.Subregion(s).Alarms },
 		record: func(s int, ev *alarm.Event) { o.RecordEvent(e.Layout.Subregion(s), ev) }}
 	return w

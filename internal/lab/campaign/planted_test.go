@@ -52,13 +52,13 @@ var plants = []plant{
 	{"sensor/a-reboot-empties-the-flash", "surviving sensor", []edit{{"sensor/sensor.go", "flash.Open(chip)", "flash.Open(flash.NewMemory(flash.Size))"}}},
 
 	{"danger/silence-is-calm", "neither close nor lower", []edit{
-		{"alarm/watch/danger.go", "!met && l.clear && o.ceased(l, r, last.KM, silent)", "!met && silent >= 0"},
+		{"alarm/watch/danger.go", "!met && l.clear && j.ceased(l, r, last.KM, silent)", "!met && silent >= 0"},
 	}},
 	{"danger/share-is-ignored", "readings met a rule", []edit{{"alarm/danger/judge.go", ">= r.Share*float64(of)", ">= 0"}}},
 	{"danger/only-the-last-period-counts", "raise a danger alarm", []edit{
-		{"ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from))", "max(l.floor, l.plan.PeriodAt(to))"},
+		{"ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from+1))", "max(l.floor, l.plan.PeriodAt(to))"},
 	}},
-	{"danger/late-readings-go-unjudged", "however late", []edit{{"alarm/watch/danger.go", "o.lookBack(l)", "_ = o.lookBack"}}},
+	{"danger/late-readings-go-unjudged", "however late", []edit{{"alarm/watch/danger_monitor.go", "o.lookBack(l)", "_ = o.lookBack"}}},
 	{"danger/counts-follow-the-largest-subregion", "of any size", []edit{
 		{"alarm/danger/defaults.go", "fit(plan, plan.SensorsOf(s, kind),", "fit(plan, plan.SensorsOf(slices.Index(plan.Sensors, slices.Max(plan.Sensors)), kind),"},
 	}},
@@ -130,7 +130,7 @@ var poorSiteUnnoticed = []edit{
 // campaign does not find them. Their caughtBy is the package and the name of a test that must fail.
 var narrowPlants = []plant{
 	{"danger/judged-by-a-time-that-ran-ahead", "run/sim TestAlarmsAreOnTimeAfterServersWereAllFastWithNoSensorHeard", []edit{
-		{"alarm/watch/danger.go", "date: w.clock.Date(),", "date: w.clock.Now(),"},
+		{"alarm/watch/danger_monitor.go", "date: w.clock.Date(),", "date: w.clock.Now(),"},
 		{"shard/control/schedule.go", "n.watchOverrun()", ""},
 	}},
 	{"label/a-view-outlives-a-report", "ledger TestViewsChangeNoSilence", []edit{{"ledger/track.go", "l.endViews(id)", ""}}},

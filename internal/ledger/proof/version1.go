@@ -2,7 +2,6 @@ package proof
 
 import (
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/ledger/query"
@@ -18,7 +17,7 @@ type attestationV1 struct {
 		Standings []struct {
 			// Unavailable is empty if the subregion was available.
 			Unavailable string
-			Doubts      []alarm.Doubt
+			Doubts      []availability.Doubt
 		}
 		Orders []ledger.OrderV1
 	}

@@ -51,9 +51,9 @@ func TestADangerIsToldBeforeTheProcessHasCaughtUpAndOtherAlarmsAfterwards(t *tes
 	w.unaudited.Store(true)
 	w.restart(0)
 	w.restart(1)
-	notices := w.servers[0].newIncidentNotices()
-	kinds := func() (all []api.AlarmKind) {
-		for _, story := range notices.current(t.Context()) {
+	notices := []*incidentNotices{w.servers[0].newIncidentNotices(), w.servers[1].newIncidentNotices()}
+	kinds := func(replica int) (all []api.AlarmKind) {
+		for _, story := range notices[replica].current(t.Context()) {
 			all = append(all, story[0].Alarm.Kind)
 		}
 		return all
@@ -63,12 +63,14 @@ func TestADangerIsToldBeforeTheProcessHasCaughtUpAndOtherAlarmsAfterwards(t *tes
 		w.carryOut(flooded)
 	}
 	w.runFor(5 * time.Second)
-	if told := kinds(); w.controls[0].Ready() || !slices.Equal(told, []api.AlarmKind{api.Danger}) {
-		t.Fatalf("ready: %v, and it tells of %v", w.controls[0].Ready(), told)
+	// Either replica may be the first to judge it. The other then has nothing to record.
+	ready := w.controls[0].Ready() || w.controls[1].Ready()
+	if told := slices.Compact(append(kinds(0), kinds(1)...)); ready || !slices.Equal(told, []api.AlarmKind{api.Danger}) {
+		t.Fatalf("ready: %v, and they tell of %v", ready, told)
 	}
 	w.unaudited.Store(false)
 	w.runFor(time.Minute)
-	if told := kinds(); !slices.Contains(told, api.Danger) || !slices.Contains(told, api.Misbehaviour) {
+	if told := kinds(0); !slices.Contains(told, api.Danger) || !slices.Contains(told, api.Misbehaviour) {
 		t.Errorf("once it has caught up it tells of %v", told)
 	}
 }

@@ -3,8 +3,8 @@
 //
 // # What else stays out of a probe's way
 //
-// Judging late readings, sealing, the detector and checkpoints take turns in short steps. After each step they rest
-// twice as long as it took. Danger rules are tried on late readings, and segments are compressed, without the lock.
+// Sealing, the detector and checkpoints take turns in short steps. After each step they rest twice as long as it took.
+// Judging danger has a queue of its own. Its rules are tried, and segments are compressed, without the lock.
 //
 // Writes wait in memory for a slow disk, and an action is confirmed only once it is synced. A sync that takes 30 s
 // raises a disk alarm. With 32 MB waiting, the process stops sealing and fetching segments. With 64 MB it fetches no

@@ -5,6 +5,8 @@ import "example.com/levee/internal/shard/budget"
 // background is the work that no answer waits for. It goes in short steps, so that probes and their replies get the lock in between.
 type background struct {
 	budget.Queue
+	// danger has only judging, so that no other work can keep an alarm waiting.
+	danger                              budget.Queue
 	judging, sealing, detecting, saving budget.Task
 	// staged is how many subregions are ready for the checkpoint that is being made.
 	staged int
@@ -15,7 +17,7 @@ const stagedPages, subregionPages = 256, 20
 
 func (n *Node) assembleBackground() {
 	b := &n.background
-	b.judging.Cause, b.judging.Step = budget.Judging, n.watcher.JudgePast
+	b.judging.Cause, b.judging.Step = budget.Judging, n.watcher.JudgeDanger
 	b.sealing.Cause, b.sealing.Step = budget.Sealing, func() (func(), bool) { return n.history.Seal(n.history.Agreed()) }
 	b.detecting.Cause, b.detecting.Step = budget.Detector, n.watchLosses
 	b.saving.Cause, b.saving.Step = budget.Checkpoint, n.saveLedger
@@ -34,6 +36,8 @@ func (n *Node) unwritten() int {
 
 // later adds a task to the background.
 func (n *Node) later(t *budget.Task) { n.background.Add(n.clock.Steady(), t) }
+
+func (n *Node) judgeSoon() { n.background.danger.Add(n.clock.Steady(), &n.background.judging) }
 
 func (n *Node) saveLedger() (aside func(), more bool) {
 	b := &n.background

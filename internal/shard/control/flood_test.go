@@ -327,5 +327,5 @@ func TestAProcessJustBackFromAPauseNeitherEndsNorRestatesADanger(t *testing.T) {
 // watchDanger judges a subregion's present, and as much of the past as is due.
 func (r *rig) watchDanger(sub *view.Subregion) {
 	r.watcher.WatchDanger(sub, 0)
-	parttest.Finish(r.watcher.JudgePast)
+	parttest.Finish(r.watcher.JudgeDanger)
 }

@@ -120,7 +120,7 @@ func (h host) MayHideReceipts(sub *view.Subregion) bool {
 	return h.n.follower.mayHideReceipts(h.own(sub))
 }
 
-// For packages local and watch.
+// For package local.
 
 func (h host) Lock()                   { h.n.mu.Lock() }
 func (h host) LockAt(wall roster.Time) { h.n.lock(wall) }

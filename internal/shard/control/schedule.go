@@ -48,20 +48,22 @@ func (n *Node) Due() roster.Time {
 }
 
 func (n *Node) due() roster.Time {
-	timeout := min(n.probes.due(), n.peers.due(), n.gossip.Due(), n.links.deadline.Due(), n.background.Due())
+	timeout := min(n.probes.due(), n.peers.due(), n.gossip.Due(), n.links.deadline.Due(), n.background.Due(), n.background.danger.Due())
 	return min(n.clock.WallAt(max(n.clock.Now(), n.schedule.stepAt())), n.clock.wallAt(timeout))
 }
 
 // Tick does the work that has come due.
 func (n *Node) Tick(now roster.Time) {
 	n.TakeFresh(now) // a reply that has come is not overdue
-	if aside := n.tick(now); aside != nil {
-		n.Go(aside)
+	for _, aside := range n.tick(now) {
+		if aside != nil {
+			n.Go(aside)
+		}
 	}
 }
 
-// tick sees to the timers, and then to the heartbeat or else the background. It may return work that needs no lock.
-func (n *Node) tick(now roster.Time) (aside func()) {
+// tick sees to the timers, to danger, and then to the rest. Each of the last two may return work that needs no lock.
+func (n *Node) tick(now roster.Time) (asides [2]func()) {
 	n.lock(now)
 	defer n.mu.Unlock()
 	n.mu.For(budget.Timers)
@@ -74,6 +76,11 @@ func (n *Node) tick(now roster.Time) (aside func()) {
 		n.startup.blindAt = n.clock.Now()
 		n.links.heldUp()
 	}
+	return [2]func(){n.background.danger.Step(n.clock.Steady(), &n.mu), n.keepUp()}
+}
+
+// keepUp sees to the heartbeat, or else the background.
+func (n *Node) keepUp() (aside func()) {
 	if n.clock.Now() < n.schedule.stepAt() {
 		return n.background.Step(n.clock.Steady(), &n.mu)
 	}
@@ -116,7 +123,7 @@ func (n *Node) beginBeat() {
 		n.history.Beat()
 		n.later(&n.background.sealing)
 	}
-	if n.later(&n.background.judging); n.ledger.Unsaved() > maxUnsaved/2 {
+	if n.judgeSoon(); n.ledger.Unsaved() > maxUnsaved/2 {
 		n.later(&n.background.saving)
 	}
 	if n.schedule.beat%beats == 0 {
@@ -239,6 +246,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 		n.watcher.WatchControl(n.Index, true) // a replica that has been removed may have left an alarm about this one
 	}
 	n.watcher.WatchDanger(sub.view, n.schedule.beat/beats)
+	n.judgeSoon()
 	// An impaired node is audited too, so that it is fit the moment it recovers.
 	state := n.assessor.sampled(sub).State()
 	if (state == availability.Up || state == availability.Impaired) && n.clock.Verdict() != clock.Unchecked {
