@@ -70,11 +70,11 @@ func (a *Answer) ChangeTo(next *Answer) (c Change) {
 // ChangeFor returns the Change that adds the readings and pending entries that
 // the answer lacks. A reading takes the place of its pending entry.
 func (a *Answer) ChangeFor(news Entries) (c Change) {
-	for _, r := range slices.SortedFunc(slices.Values(news.Readings), compareReadings) {
-		if _, known := slices.BinarySearchFunc(a.Readings, r, compareReadings); !known {
-			c.Readings = append(c.Readings, r)
-		}
-	}
+	c.Readings = slices.DeleteFunc(slices.Clone(news.Readings), func(r Reading) bool {
+		_, known := slices.BinarySearchFunc(a.Readings, r, compareReadings)
+		return known
+	})
+	slices.SortFunc(c.Readings, compareReadings)
 	rest := a.Pending
 	for _, r := range c.Readings {
 		first, _ := slices.BinarySearchFunc(rest, r, Pending.compareSlot)

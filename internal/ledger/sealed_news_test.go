@@ -25,7 +25,7 @@ func TestAStreamIsToldToQueryWhatComesInASegment(t *testing.T) {
 	})
 	twin.adopt(sealer.drafts()...)
 	taken := plan.TimeOf(late.Slot).Stamp()
-	if _, got := unread.Take(q, twin.now); !reflect.DeepEqual(got.Missed, &api.Missed{Subregions: []int{2}, From: taken - 1, To: taken}) {
+	if _, got := unread.Read(q, twin.now, nil); !reflect.DeepEqual(got.Missed, &api.Missed{Subregions: []int{2}, From: taken - 1, To: taken}) {
 		t.Errorf("the stream gets %+v", got)
 	}
 	sealer.Listen(func(news []query.News) { t.Errorf("its own segment brings the sealer %+v", news) })

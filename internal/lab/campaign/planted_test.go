@@ -75,7 +75,7 @@ var plants = []plant{
 	{"stream/sheet-outlives-its-page", "promise 1", []edit{{"ledger/page.go", "p.sheets.drop()", ""}}},
 	{"stream/label-without-a-probe", "down or cut off", []edit{{"ledger/query/feed.go", "// News that has overtaken", "if r%2 == 0 && f.standing.Label == api.Complete && next.Label == api.Unavailable {\nnext.Label, next.Subregions, next.Gaps = api.Complete, f.standing.Subregions, nil\n}\n// News that has overtaken"}}},
 
-	{"clock/own-clock-is-trusted", "window", []edit{{"shard/clock.go", "at != 0 && wall.Sub(at).Abs() <= clock.Tolerance", "at != 0 || n.Ready()"}}},
+	{"clock/own-clock-is-trusted", "window", []edit{{"shard/control/clock.go", "at != 0 && wall.Sub(at).Abs() <= clock.Tolerance", "at != 0 || n.Ready()"}}},
 	{"clock/one-clock-deletes", "expires", []edit{
 		{"shard/clock/keeper.go", "k.now++ //", "k.now = max(k.now+1, wall) //"},
 		{"shard/history/expiry.go", "x.plan.PeriodAt(agreed.Add(", "x.plan.PeriodAt(x.clock.Now().Add("},

@@ -20,15 +20,13 @@ type Late struct {
 }
 
 // keep takes news that concerns the query.
-func (l *Late) keep(q *Query, n News) {
+func (l *Late) keep(n News) {
 	taken := n.Taken.Stamp()
 	switch {
-	case !q.Filter.Wants(n.Sensor):
-	case n.Delivered && (!q.Values.Contains(n.Value) || q.Filter.KM != nil && !q.Filter.KM.Contains(n.KM)):
 	case l.Len() >= mostLate || n.Sealed:
 		l.Missed = l.Missed.Join(&api.Missed{Subregions: []int{n.Subregion}, From: taken - 1, To: taken})
 	case n.Delivered:
-		l.Readings = append(l.Readings, api.Reading{Sensor: int(n.Sensor), Subregion: n.Subregion, Time: taken, Value: n.Value.Float(), KM: n.KM})
+		l.Readings = append(l.Readings, n.reading())
 	default:
 		l.Pending = append(l.Pending, api.Pending{Sensor: int(n.Sensor), Subregion: n.Subregion, Time: taken, Band: Edges(n.Band)})
 	}

@@ -28,7 +28,7 @@ func standingOf(a *api.Answer, choice *sheet.Choice) (s standing) {
 
 // changeFor is api.Answer.ChangeFor.
 func (s *standing) changeFor(news api.Entries) api.Change {
-	var unknown api.Entries
+	unknown := api.Entries{Readings: make([]api.Reading, 0, len(news.Readings))}
 	for _, r := range news.Readings {
 		if !s.cursor.AnyAt(r.Subregion, r.Sensor, r.Time, func(known api.Reading) bool { return known == r }) {
 			unknown.Readings = append(unknown.Readings, r)
@@ -82,9 +82,17 @@ func (s *standing) keepUnanswered(before *standing) {
 func (s *standing) changeTo(next *standing) api.Change {
 	gone, added := s.cursor.MoveTo(&next.cursor)
 	// A row that was listed and is now the cursor's is on both sides, and so in no change.
-	before := api.Answer{Gaps: s.Gaps, Pending: s.Pending, Readings: slices.Collect(merged(slices.Values(gone), s.Readings))}
-	after := api.Answer{Gaps: next.Gaps, Pending: next.Pending, Readings: slices.Collect(merged(slices.Values(added), next.Readings))}
+	before := api.Answer{Gaps: s.Gaps, Pending: s.Pending, Readings: joined(gone, s.Readings)}
+	after := api.Answer{Gaps: next.Gaps, Pending: next.Pending, Readings: joined(added, next.Readings)}
 	return before.ChangeTo(&after)
+}
+
+// joined returns the readings of two sorted lists in order.
+func joined(a, b []api.Reading) []api.Reading {
+	if len(b) == 0 {
+		return a
+	}
+	return slices.AppendSeq(make([]api.Reading, 0, len(a)+len(b)), merged(slices.Values(a), b))
 }
 
 // merged yields the readings of two sorted lists in order.

@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -22,26 +23,48 @@ type News struct {
 	Sealed bool
 }
 
-// Unread is where the ledger has news for one query. However much comes before
+// mostKept bounds the readings that wait for one feed as they came. Any more are read from the ledger.
+const mostKept = 1024
+
+// Unread is the ledger's news for one query. However much comes before
 // it is read, the room that it takes is bounded. The zero Unread has none.
 type Unread struct {
+	readings []api.Reading
+	// The rest of the news is in these subregions, from first to last. Only the ledger can say whether a digest is pending, and where.
 	subregions  []int
 	first, last roster.Time
 	late        Late
 }
 
-// Note reports whether the news may concern the query, and if so remembers where it is.
+// Note reports whether the news may concern the query, and if so remembers it.
 func (u *Unread) Note(q *Query, now roster.Time, n News) bool {
-	if n.Kind != q.Kind || !n.Band.Overlaps(q.Values) {
+	if n.Kind != q.Kind || !n.Band.Overlaps(q.Values) || !q.mayWant(&n) {
 		return false
 	}
 	if _, asked := slices.BinarySearch(q.Subregions, n.Subregion); !asked {
 		return false
 	}
-	if now.Sub(n.Taken) >= q.To.Sub(q.From) {
-		u.late.keep(q, n)
-		return true
+	switch {
+	case now.Sub(n.Taken) >= q.To.Sub(q.From):
+		u.late.keep(n)
+	case n.Delivered && n.Taken <= now && len(u.readings) < mostKept:
+		u.readings = append(u.readings, n.reading())
+	default:
+		u.notePlace(&n)
 	}
+	return true
+}
+
+// mayWant reports whether the news passes the query's filters and, if that is known, has a value in range.
+func (q *Query) mayWant(n *News) bool {
+	return q.Filter.Wants(n.Sensor) && (!n.Delivered || q.Values.Contains(n.Value) && (q.Filter.KM == nil || q.Filter.KM.Contains(n.KM)))
+}
+
+func (n *News) reading() api.Reading {
+	return api.Reading{Sensor: int(n.Sensor), Subregion: n.Subregion, Time: n.Taken.Stamp(), Value: n.Value.Float(), KM: n.KM}
+}
+
+func (u *Unread) notePlace(n *News) {
 	if len(u.subregions) == 0 {
 		u.first, u.last = n.Taken, n.Taken
 	}
@@ -49,14 +72,17 @@ func (u *Unread) Note(q *Query, now roster.Time, n News) bool {
 	if i, known := slices.BinarySearch(u.subregions, n.Subregion); !known {
 		u.subregions = slices.Insert(u.subregions, i, n.Subregion)
 	}
-	return true
 }
 
-// Take forgets the news. It returns the query narrowed down to where the news
-// within its window was, and the news that came too late for that.
-func (u *Unread) Take(q Query, now roster.Time) (Query, Late) {
-	late := u.late
-	q.Subregions, q.Bordering, q.From, q.To = u.subregions, nil, u.first-1, min(u.last, now)
-	*u = Unread{}
-	return q, late
+// Read returns the news within the query's window, and that which came too late for it. It calls known, which
+// must be the control node's Known, only if it has not kept all the news as it came.
+func (u *Unread) Read(q Query, now roster.Time, known func(Query) api.Entries) (news api.Entries, _ Late) {
+	if len(u.subregions) > 0 {
+		q.Subregions, q.Bordering, q.From, q.To = u.subregions, nil, u.first-1, min(u.last, now)
+		news = known(q)
+	}
+	news.Readings = append(u.readings, news.Readings...)
+	slices.SortFunc(news.Readings, api.Reading.Compare)
+	news.Readings = slices.Compact(news.Readings)
+	return news, u.late
 }

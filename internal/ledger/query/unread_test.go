@@ -24,9 +24,38 @@ func TestAQueryIsNarrowedToAllOfItsNewsAndNoOther(t *testing.T) {
 			t.Errorf("%+v concerns it", n)
 		}
 	}
-	got, late := u.Take(q, 300)
-	if again, _ := u.Take(q, 300); !slices.Equal(got.Subregions, []int{1, 4}) || got.From != 229 || got.To != 280 || late.Len() > 0 || again.Subregions != nil {
+	var got query.Query
+	_, late := u.Read(q, 300, func(narrowed query.Query) api.Entries {
+		got = narrowed
+		return api.Entries{}
+	})
+	if !slices.Equal(got.Subregions, []int{1, 4}) || got.From != 229 || got.To != 280 || late.Len() > 0 {
 		t.Errorf("it is narrowed to %+v", got)
+	}
+}
+
+func TestReadingsAreKeptAsTheyCameUntilThereAreTooMany(t *testing.T) {
+	const milli = roster.Time(time.Millisecond)
+	q := query.Query{Kind: roster.Pressure, Values: roster.Range{Min: 850, Max: 900}, Subregions: []int{1}, To: 60_000 * milli}
+	var u query.Unread
+	var all []api.Reading
+	for i := range roster.Time(1500) {
+		n := query.News{Subregion: 1, Band: roster.Range{Min: 801, Max: 900}, Taken: (1 + i) * milli, Delivered: true, Value: 840}
+		if u.Note(&q, q.To, n) {
+			t.Fatal("a value that is out of range concerns it")
+		}
+		n.Value = 860
+		u.Note(&q, q.To, n)
+		if all = append(all, api.Reading{Subregion: 1, Time: n.Taken.Stamp(), Value: 86}); i == 100 {
+			if news, _ := u.Read(q, q.To, nil); !slices.Equal(news.Readings, all) {
+				t.Errorf("it has kept %v", news.Readings)
+			}
+		}
+	}
+	// The ledger may give some again.
+	news, _ := u.Read(q, q.To, func(q query.Query) api.Entries { return api.Entries{Readings: all[q.From.Stamp()-5 : q.To.Stamp()]} })
+	if !slices.Equal(news.Readings, all) {
+		t.Errorf("it gives %d of %d readings", len(news.Readings), len(all))
 	}
 }
 
@@ -41,8 +70,9 @@ func TestNewsTooLateForTheWindowIsSentOrSaidToBeMissed(t *testing.T) {
 	}
 	var feed query.Feed
 	feed.Confirm(feed.Begin(), &api.Answer{})
-	narrowed, late := u.Take(q, 2*minute)
-	if c := feed.HearLate(late); narrowed.Subregions != nil || c.Len() > 0 || c.Late.Len() != 2 || c.Late.Pending[0].Sensor != 1 || c.Late.Readings[0].Value != 86 {
+	news, late := u.Read(q, 2*minute, nil)
+	u = query.Unread{}
+	if c := feed.HearLate(late); news.Len() > 0 || c.Len() > 0 || c.Late.Len() != 2 || c.Late.Pending[0].Sensor != 1 || c.Late.Readings[0].Value != 86 {
 		t.Errorf("got %+v", late)
 	}
 
@@ -50,7 +80,7 @@ func TestNewsTooLateForTheWindowIsSentOrSaidToBeMissed(t *testing.T) {
 	for i := range roster.Time(many) {
 		u.Note(&q, 2*minute, query.News{Subregion: 1, Band: high, Taken: i * roster.Time(time.Millisecond)})
 	}
-	_, late = u.Take(q, 2*minute)
+	_, late = u.Read(q, 2*minute, nil)
 	sent := feed.HearLate(late).Late.Len()
 	_, label := feed.Confirm(feed.Begin(), &api.Answer{})
 	if m := label.Missed; m == nil || m.From != api.Time(sent-1) || m.To != many-1 {

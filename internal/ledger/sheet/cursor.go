@@ -103,7 +103,12 @@ func (c *Cursor) AnyAt(subregion, sensor int, taken api.Time, meets func(api.Rea
 // MoveTo returns the rows that only this cursor has, and those that only the next has. Both must have the same Choice, unless one is zero.
 // It reads no row of a sheet that both have, unless an end of the window has moved across that.
 func (c *Cursor) MoveTo(next *Cursor) (gone, added []api.Reading) {
+	const usual = 32 // what half a second brings to a flooded query
+	gone, added = make([]api.Reading, 0, usual), make([]api.Reading, 0, usual)
 	for before, after := range Pairs(c.Sheets, next.Sheets) {
+		if before == after && c.hasAllOf(before) && next.hasAllOf(after) {
+			continue
+		}
 		var was, is opened
 		if before != (Sheet{}) {
 			was = c.open(before)
@@ -111,12 +116,15 @@ func (c *Cursor) MoveTo(next *Cursor) (gone, added []api.Reading) {
 		if after != (Sheet{}) {
 			is = next.open(after)
 		}
-		if before == after && was.len() == rowsOf(before).len() && is.len() == was.len() {
-			continue
-		}
 		gone, added = c.appendLacking(gone, &was, is.rows), next.appendLacking(added, &is, was.rows)
 	}
 	return gone, added
+}
+
+// hasAllOf reports whether a sheet's period lies wholly in the window.
+func (c *Cursor) hasAllOf(s Sheet) bool {
+	began := c.Plan.PeriodStart(markOf(s).first()).Stamp()
+	return c.From < began && began+api.Time(c.Plan.Period.Milliseconds())-1 <= c.To
 }
 
 // appendLacking appends the chosen rows of a sheet that are not among some others.

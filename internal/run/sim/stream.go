@@ -129,8 +129,8 @@ func (st *streamClient) hear(h *controlHost, news []query.News) {
 			if st.connection != c || !c.alive() {
 				return
 			}
-			q, late := unread.Take(c.query, h.time())
-			for _, change := range []*api.Change{c.feed.HearLate(late), c.feed.Hear(h.control.Known(q))} {
+			news, late := unread.Read(c.query, h.time(), h.control.Known)
+			for _, change := range []*api.Change{c.feed.HearLate(late), c.feed.Hear(news)} {
 				if change != nil {
 					st.receive(loadgen.Streamed{Event: api.Event{Change: change}})
 				}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -162,11 +163,12 @@ func (f *feed) hear(now roster.Time, news []query.News) {
 func (f *feed) readNews() error {
 	s := f.feeds.server
 	f.level = s.Node.Level()
-	now := s.Now()
 	f.unreadMu.Lock()
-	q, late := f.unread.Take(f.resolved, now)
+	unread := f.unread
+	f.unread = query.Unread{}
 	f.unreadMu.Unlock()
-	return f.postNews(late, s.Node.Known(q))
+	news, late := unread.Read(f.resolved, s.Now(), s.Node.Known)
+	return f.postNews(late, news)
 }
 
 func (f *feed) postNews(late query.Late, news api.Entries) error {
@@ -191,19 +193,26 @@ func (f *feed) joinSpacing() time.Duration {
 
 // post publishes some changes and then a label. Any of them may be nil.
 func (f *feed) post(label *feedLabel, changes ...*api.Change) (err error) {
-	var text []byte
+	room := takeBuffer(export.Piece)
+	defer returnBuffer(room)
+	text := *room
 	for _, c := range changes {
 		if c != nil && err == nil {
 			text, err = export.Event(text, api.Event{Change: c})
 		}
 	}
+	changed := len(text)
 	if err == nil && label != nil {
-		label.text, err = export.Event(nil, api.Event{Label: label.Labeling})
+		text, err = export.Event(text, api.Event{Label: label.Labeling})
 	}
-	if err == nil && (len(text) > 0 || label != nil) {
-		f.publish(text, label)
+	if err != nil || len(text) == 0 {
+		return err
 	}
-	return err
+	if text = slices.Clone(text); label != nil {
+		label.text = text[changed:]
+	}
+	f.publish(text[:changed], label)
+	return nil
 }
 
 func (f *feed) publish(text []byte, label *feedLabel) {

@@ -16,11 +16,11 @@ import (
 type round struct {
 	query.Round
 	sources resume.Sources
-	// held are the feed's sheets when the round began.
-	held   []sheet.Sheet
-	answer *api.Answer
-	permit *admit.Permit
-	err    error
+	// held are the feed's sheets when the round began, and sheets are the answer's in full.
+	held, sheets []sheet.Sheet
+	answer       *api.Answer
+	permit       *admit.Permit
+	err          error
 }
 
 // joined is readers whose first answer must be that of a round begun since
@@ -86,13 +86,12 @@ func (f *feed) ask(c *call, r *round) (err error) {
 		return err
 	}
 	query.Conclude(s.Plan, f.query.Query, r.answer)
-	r.answer.Sheets, err = sheet.Restore(r.answer.Sheets, r.held)
+	r.sheets, err = sheet.Restore(r.answer.Sheets, r.held)
 	return err
 }
 
 func (r *round) release() {
 	if r.err == nil {
-		r.answer.Sheets = nil // the feed keeps that list
 		recycle(r.answer)
 	}
 	if r.permit != nil {
@@ -118,7 +117,9 @@ func (f *feed) finish(r round) error {
 		return err
 	}
 	before := f.events.Sheets()
-	change, label := f.events.Confirm(r.Round, r.answer)
+	restored := *r.answer // the feed keeps the list of sheets, and the answer's own is used again
+	restored.Sheets = r.sheets
+	change, label := f.events.Confirm(r.Round, &restored)
 	if label == nil {
 		return nil
 	}

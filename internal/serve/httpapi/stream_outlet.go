@@ -66,16 +66,25 @@ type takenOutlet struct {
 	chunked, broken bool
 }
 
-var framers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 17<<10) }}
+// framer gathers a write, and chunks writes to it in chunks.
+type framer struct {
+	*bufio.Writer
+	chunks io.Writer
+}
+
+var framers = sync.Pool{New: func() any {
+	w := bufio.NewWriterSize(nil, 17<<10)
+	return &framer{w, httputil.NewChunkedWriter(w)}
+}}
 
 func (o *takenOutlet) Write(text []byte) (int, error) {
-	w := framers.Get().(*bufio.Writer)
+	w := framers.Get().(*framer)
 	defer framers.Put(w)
 	w.Reset(o.Conn)
 	defer w.Reset(nil)
 	body := io.Writer(w)
 	if o.chunked {
-		body = httputil.NewChunkedWriter(w)
+		body = w.chunks
 	}
 	_, _ = w.Write(o.head) // w keeps the first error for Flush
 	n, _ := body.Write(text)
