@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"iter"
+	"strings"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
@@ -116,9 +117,23 @@ func (c *Cursor) MoveTo(next *Cursor) (gone, added []api.Reading) {
 		if after != (Sheet{}) {
 			is = next.open(after)
 		}
+		was.rows, is.rows = differing(was.rows, is.rows)
 		gone, added = c.appendLacking(gone, &was, is.rows), next.appendLacking(added, &is, was.rows)
 	}
 	return gone, added
+}
+
+// differing takes off the rows with which two lists begin alike, or all of one if the other ends with that.
+// The first is usual for the newest sheet, and the second for the oldest.
+func differing(a, b rows) (_, _ rows) {
+	if rest, ends := strings.CutSuffix(string(a), string(b)); ends {
+		return rows(rest), ""
+	}
+	alike := 0
+	for alike < min(a.len(), b.len()) && a.at(alike) == b.at(alike) {
+		alike++
+	}
+	return a[alike*rowBytes:], b[alike*rowBytes:]
 }
 
 // hasAllOf reports whether a sheet's period lies wholly in the window.

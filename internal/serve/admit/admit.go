@@ -31,10 +31,9 @@ var (
 // bytes than it leaves free: half if it is alone, a third each if two are greedy.
 type Limits struct {
 	// Cores is read as needed, since the process may be moved to fewer.
-	// Clients on duty may use that many whatever the rest are doing, and while
-	// they have a query in progress the rest get half.
+	// Each lane may use those that the lanes before it do not, and a quarter of them whatever those are doing.
 	Cores func() int
-	// Seats is for the clients on duty, and as many again for the rest.
+	// Seats is for each lane.
 	Seats int
 	Bytes int64
 	// Largest, unless it is zero, is the most that one answer counts for. It must leave a quarter of Bytes, for the margins.
@@ -53,6 +52,8 @@ type Client struct {
 	Name string
 	// Duty goes before all others, and is never refused on their account.
 	Duty bool
+	// Round is set for a round of a stream that has begun.
+	Round bool
 	// Essential is never refused for want of CPU. It is for work that cannot be asked for later, such as the rest of an answer that has begun.
 	Essential bool
 }
@@ -61,11 +62,11 @@ type Client struct {
 type Gate struct {
 	limits Limits
 
-	mu         sync.Mutex
-	duty, rest fairQueue
-	memory     memory
-	hindrance  hindrance
-	queued     atomic.Int64
+	mu        sync.Mutex
+	lanes     [lanes]fairQueue
+	memory    memory
+	hindrance hindrance
+	queued    atomic.Int64
 }
 
 // dutyPatience is how many times Backlog the clients on duty may queue, if there are too many even of them.
@@ -76,17 +77,20 @@ func New(l Limits) *Gate {
 	if l.HeldUp == nil {
 		l.HeldUp = func() time.Duration { return 0 }
 	}
-	return &Gate{limits: l, duty: newFairQueue(l, dutyPatience*l.Backlog), rest: newFairQueue(l, l.Backlog), memory: newMemory(l)}
+	g := &Gate{limits: l, memory: newMemory(l)}
+	for lane := range lanes {
+		if g.lanes[lane] = newFairQueue(l); lane.onDuty() {
+			g.lanes[lane].backlog *= dutyPatience
+		}
+	}
+	return g
 }
 
 // Enter admits a request or refuses it at once. Call Leave when it is done.
 func (g *Gate) Enter(who Client) (*Permit, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	lane := &g.rest
-	if who.Duty {
-		lane = &g.duty
-	}
+	lane := &g.lanes[who.lane()]
 	account, err := lane.enter(who)
 	if err != nil {
 		return nil, err
@@ -104,22 +108,40 @@ func (g *Gate) Held() int64 {
 	return g.limits.Bytes - g.memory.free
 }
 
-// dispatch gives the free cores to the requests whose turn it is.
+// totals counts the requests that wait for a core, and those that have one.
+func (g *Gate) totals() (waiting, busy int) {
+	for i := range g.lanes {
+		waiting, busy = waiting+g.lanes[i].arrivals.Len(), busy+g.lanes[i].busy
+	}
+	return waiting, busy
+}
+
+// dispatch gives the free cores to the requests whose turn it is. A lane does not wait for a later one's turns to end.
 func (g *Gate) dispatch() {
-	g.queued.Store(int64(g.duty.arrivals.Len() + g.rest.arrivals.Len()))
-	if !g.duty.waiting() && !g.rest.waiting() {
+	waiting, _ := g.totals()
+	if g.queued.Store(int64(waiting)); waiting == 0 {
 		return
 	}
 	cores := g.limits.Cores()
-	duty, rest := g.mayWork()
-	for duty && g.duty.waiting() && g.duty.busy < cores {
-		g.duty.next().start()
-	}
-	if g.duty.cost > 0 {
-		// A query is woken several times, and with every core busy each time is a long wait.
-		cores = max(1, cores/2)
-	}
-	for rest && g.rest.waiting() && !g.duty.waiting() && g.rest.busy < cores {
-		g.rest.next().start()
+	left, least := cores, max(1, cores/4)
+	duty, others := g.mayWork()
+	for lane := range lanes {
+		l := &g.lanes[lane]
+		if lane == otherQueries && g.lanes[dutyQueries].cost > 0 {
+			// A query on duty is woken several times, and with every core busy each time is a long wait.
+			left = min(left, cores/2)
+		}
+		allowed := max(left, least)
+		switch {
+		case others || duty && lane.onDuty():
+		case duty && g.lanes[dutyRounds].busy+g.lanes[dutyQueries].busy > 0:
+			allowed = least // or those on duty could keep the debt up for ever
+		default:
+			allowed = 0
+		}
+		for l.waiting() && l.busy < allowed {
+			l.next().start()
+		}
+		left -= l.busy
 	}
 }

@@ -17,7 +17,8 @@ func mustBeIdle(t *testing.T, g *Gate) {
 	if g.memory.free != limits.Bytes || len(g.memory.holders) > 0 {
 		t.Errorf("left behind: %d bytes free", g.memory.free)
 	}
-	for _, l := range []*fairQueue{&g.duty, &g.rest} {
+	for i := range g.lanes {
+		l := &g.lanes[i]
 		if l.busy != 0 || l.seats != limits.Seats || l.cost != 0 || len(l.accounts)+len(l.queue)+l.arrivals.Len() > 0 {
 			t.Errorf("left behind: %+v", l)
 		}
@@ -152,6 +153,74 @@ func TestACrowdDoesNotDelay(t *testing.T) {
 				mustBeIdle(t, g)
 			})
 		})
+	}
+}
+
+func TestNoLaneShutsOutAnother(t *testing.T) {
+	all := []Client{{Duty: true, Round: true}, {Duty: true}, {Round: true}, {}}
+	for _, greedy := range all {
+		synctest.Test(t, func(t *testing.T) {
+			g := New(limits)
+			ctx, stop := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			for range 50 {
+				running.Go(func() {
+					for ctx.Err() == nil {
+						_ = serve(ctx, g, greedy, time.Second) // it may be refused
+						time.Sleep(time.Millisecond)
+					}
+				})
+			}
+			for _, modest := range all {
+				modest.Name = "modest"
+				for range 20 {
+					time.Sleep(50 * time.Millisecond)
+					began := time.Now()
+					if err := serve(ctx, g, modest, time.Millisecond); err != nil || time.Since(began) > 8*time.Millisecond {
+						t.Fatalf("beside %+v, %+v waited %v: %v", greedy, modest, time.Since(began), err)
+					}
+				}
+			}
+			stop()
+			running.Wait()
+			mustBeIdle(t, g)
+		})
+	}
+}
+
+func TestLargeAnswersOnDutyLeaveMemoryForSmallOnes(t *testing.T) {
+	g := New(limits)
+	small, _ := g.Enter(Client{Name: "small"})
+	if err := small.Hold(20); err != nil {
+		t.Fatal(err)
+	}
+	for i := 0; ; i++ {
+		if large, _ := g.Enter(Client{Name: strconv.Itoa(i), Duty: true}); large.Hold(10) != nil {
+			break
+		}
+	}
+	another, _ := g.Enter(Client{Name: "another"})
+	if err := errors.Join(small.Work(t.Context()), another.Hold(20)); err != nil {
+		t.Errorf("with %d bytes free: %v", g.memory.free, err)
+	}
+}
+
+func TestAStandingRequestOutgrowsTheMemoryAndKeepsNewOnesOut(t *testing.T) {
+	g := New(limits)
+	var standing []*Permit
+	for i := range 4 {
+		p, _ := g.Enter(Client{Name: strconv.Itoa(i)})
+		if err := errors.Join(p.Stand(100), p.Stand(400)); err != nil {
+			t.Fatal(err)
+		}
+		standing = append(standing, p)
+	}
+	engineer, _ := g.Enter(Client{Name: "engineer", Duty: true})
+	if err := engineer.Hold(10); !errors.Is(err, ErrFull) || standing[0].Stand(401) != nil {
+		t.Errorf("a new request got %v, or cut off one that stands", err)
+	}
+	if err := standing[1].Stand(1000); !errors.Is(err, ErrFull) {
+		t.Errorf("beyond twice the memory, the largest got %v", err)
 	}
 }
 

@@ -53,8 +53,8 @@ type account struct {
 // A client with fewer requests than this in progress is never the one to blame.
 const few = 4
 
-func newFairQueue(l Limits, backlog time.Duration) fairQueue {
-	return fairQueue{seats: l.Seats, backlog: backlog, accounts: map[string]*account{}, owed: memoryLine{long: l.Bytes, first: make(chan struct{}, 1)}}
+func newFairQueue(l Limits) fairQueue {
+	return fairQueue{seats: l.Seats, backlog: l.Backlog, accounts: map[string]*account{}, owed: memoryLine{long: l.Bytes, first: make(chan struct{}, 1)}}
 }
 
 func (l *fairQueue) enter(who Client) (*account, error) {

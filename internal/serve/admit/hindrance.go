@@ -33,7 +33,7 @@ func (g *Gate) chargeHindrance() {
 // mayWork says whose turns may begin now. If any may not, it has dispatch called again in time.
 func (g *Gate) mayWork() (duty, rest bool) {
 	h := &g.hindrance
-	if g.duty.busy+g.rest.busy == 0 {
+	if _, busy := g.totals(); busy == 0 {
 		h.counted = g.limits.HeldUp() // background work reads too, and no request pays for that
 	}
 	if !h.owing {

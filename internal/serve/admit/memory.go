@@ -11,8 +11,8 @@ import (
 // that have kept theirs longest are cut off, so slow readers lock nobody out.
 type memory struct {
 	free int64
-	// reserve is kept for the clients on duty.
-	reserve int64
+	// reserve is kept for the clients on duty, and floor for the others, who have offDuty.
+	reserve, floor, offDuty int64
 	// patience is how long a download may wait for its client before it counts as slow.
 	patience time.Duration
 	holders  map[*Permit]struct{}
@@ -27,7 +27,7 @@ type memory struct {
 const afterCutOff, afterRefusal = time.Minute, 500 * time.Millisecond
 
 func newMemory(l Limits) memory {
-	return memory{free: l.Bytes, reserve: l.Bytes / 8, patience: l.Backlog, holders: map[*Permit]struct{}{}, yielding: map[Client]time.Time{}}
+	return memory{free: l.Bytes, reserve: l.Bytes / 8, floor: l.Bytes / 16, patience: l.Backlog, holders: map[*Permit]struct{}{}, yielding: map[Client]time.Time{}}
 }
 
 // hold sets what a request keeps.
@@ -52,10 +52,7 @@ func (m *memory) hold(p *Permit, bytes int64) error {
 func (m *memory) grow(p *Permit, bytes int64) bool {
 	// A large answer leaves room for small ones, and a client for others.
 	own := p.account.bytes - p.bytes
-	needed := m.withMargin(bytes) - p.bytes + own
-	if !p.account.Duty {
-		needed += m.reserve
-	}
+	needed := m.withMargin(bytes) - p.bytes + own + m.keptFrom(p, bytes)
 	if p.setAside == 0 { // or large answers would take the room for the first in line as fast as it is made
 		needed += min(p.lane.owed.firstNeeds, 16*bytes)
 	}
@@ -66,11 +63,27 @@ func (m *memory) grow(p *Permit, bytes int64) bool {
 	return true
 }
 
+// keptFrom returns the memory that a request which wants so many bytes must leave to the other lanes.
+func (m *memory) keptFrom(p *Permit, bytes int64) int64 {
+	switch {
+	case p.account.Duty:
+		return max(0, m.floor-m.offDuty)
+	case m.offDuty-p.bytes+bytes <= m.floor:
+		return 0
+	case p.account.Round:
+		return m.reserve / 2
+	}
+	return m.reserve
+}
+
 func (m *memory) withMargin(bytes int64) int64 { return bytes + min(bytes, m.reserve/4) }
 
 func (m *memory) set(p *Permit, bytes int64) {
 	m.free -= bytes - p.bytes
 	p.account.bytes += bytes - p.bytes
+	if !p.account.Duty {
+		m.offDuty += bytes - p.bytes
+	}
 	p.bytes = bytes
 	if bytes == 0 {
 		delete(m.holders, p)
@@ -91,7 +104,9 @@ func (m *memory) makeRoom(p *Permit, needed int64) bool {
 	if within < needed {
 		return false
 	}
-	slices.SortFunc(victims, func(a, b *Permit) int { return cmp.Compare(b.unread(now), a.unread(now)) })
+	slices.SortFunc(victims, func(a, b *Permit) int {
+		return cmp.Or(cmp.Compare(b.unread(now), a.unread(now)), cmp.Compare(b.bytes, a.bytes))
+	})
 	for i := 0; m.free < needed; i++ {
 		if victims[i].unread(now) > m.patience {
 			m.makeYield(victims[i], afterCutOff)
@@ -104,10 +119,10 @@ func (m *memory) makeRoom(p *Permit, needed int64) bool {
 
 func (m *memory) givesWay(holder, to *Permit, now time.Time) bool {
 	switch {
-	case holder.standing:
+	case holder.standing || holder.account.Round && holder.unread(now) <= m.patience:
 		return false
 	case holder.account.Duty != to.account.Duty:
-		return to.account.Duty
+		return to.account.Duty && (m.offDuty > m.floor || holder.unread(now) > m.patience)
 	case holder.account == to.account:
 		return false
 	case to.setAside > 0: // it has stood in line, and must not undo another's work

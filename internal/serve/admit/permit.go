@@ -80,7 +80,7 @@ func (p *Permit) work(ctx context.Context, yield bool) error {
 func (p *Permit) awaitCore(ctx context.Context, yield bool) {
 	g := p.gate
 	// With an empty queue it would get the core straight back, though a request or a reply may lie unread.
-	if p.unbroken >= turnLength && !p.hasCore && !g.duty.waiting() && !g.rest.waiting() && g.limits.MakeWay != nil {
+	if waiting, _ := g.totals(); p.unbroken >= turnLength && !p.hasCore && waiting == 0 && g.limits.MakeWay != nil {
 		p.unbroken = 0
 		g.mu.Unlock()
 		g.limits.MakeWay()

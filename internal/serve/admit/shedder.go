@@ -14,6 +14,10 @@ const (
 	firstLimit = 8
 	// The limit is lifted after calmSamples, about 10 s, since a crowd comes in waves.
 	calmSamples = 200
+	// New streams are refused until so many samples after the rounds of their rank were last held back.
+	roundsCalm = 40
+	// A lane with fewer queries between two samples has next to nothing to give up.
+	idleDemand = 0.5
 	// A query is refused if it would wait for more than about so many samples.
 	restWait, dutyWait = 4, 16
 	// Queries on duty are no cause of an overload while others outnumber them so many times.
@@ -27,8 +31,8 @@ const (
 type Shedder struct {
 	mu sync.Mutex
 	// lags are the latest samples. Their median counts, so that a pause is no shortage.
-	lags               [5]time.Duration
-	duty, rounds, rest throttle
+	lags  [5]time.Duration
+	lanes [lanes]throttle
 }
 
 // throttle is for the clients of one priority.
@@ -55,19 +59,20 @@ func (s *Shedder) Admit(who Client) (<-chan struct{}, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if who.Duty {
-		return s.duty.admit(who.Name, dutyWait)
+		return s.lanes[who.lane()].admit(who.Name, dutyWait)
 	}
-	return s.rest.admit(who.Name, restWait)
+	return s.lanes[who.lane()].admit(who.Name, restWait)
 }
 
-// AdmitRound is Admit for a round of a stream that has begun. It serves all the stream's readers, so it does not queue with a crowd.
-func (s *Shedder) AdmitRound(who Client) (<-chan struct{}, error) {
-	if who.Duty {
-		return s.Admit(who)
-	}
+// AdmitStream refuses a new stream while those of its rank that stand are short of rounds.
+func (s *Shedder) AdmitStream(who Client) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.rounds.admit(who.Name, restWait)
+	who.Round = true
+	if rounds := &s.lanes[who.lane()]; rounds.limit > 0 && rounds.calm < roundsCalm {
+		return ErrShort
+	}
+	return nil
 }
 
 // Observe takes how long a message has just waited to be read, about 20 times a second.
@@ -79,21 +84,22 @@ func (s *Shedder) Observe(lag time.Duration) {
 	sorted := s.lags
 	slices.Sort(sorted[:])
 	short := min(lag, sorted[len(sorted)/2]) > mostLag
-	s.duty.step(short && s.duty.givesWayAfter(&s.rest) && s.duty.givesWayAfter(&s.rounds))
-	s.rounds.step(short && s.rounds.givesWayAfter(&s.rest))
-	s.rest.step(short)
+	for lane := range lanes {
+		t := &s.lanes[lane]
+		t.step(short && !slices.ContainsFunc(s.lanes[lane+1:], t.outlasts))
+	}
 }
 
-// givesWayAfter reports whether some others have given way, as they must first. It is never so for a crowd of them.
-func (t *throttle) givesWayAfter(others *throttle) bool {
-	return (others.limit == 1 || others.demand < t.demand) && Outnumbered*t.demand > others.demand
+// outlasts reports whether a later lane has yet to give way, as it must first. It is always so for a crowd.
+func (t *throttle) outlasts(later throttle) bool {
+	return later.limit != 1 && later.demand >= idleDemand || Outnumbered*t.demand <= later.demand
 }
 
 // Shedding reports whether there is a limit.
 func (s *Shedder) Shedding() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.duty.limit+s.rounds.limit+s.rest.limit > 0
+	return slices.ContainsFunc(s.lanes[:], func(t throttle) bool { return t.limit > 0 })
 }
 
 func (t *throttle) admit(client string, mostWait int) (<-chan struct{}, error) {

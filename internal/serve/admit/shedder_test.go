@@ -120,7 +120,7 @@ func TestACrowdIsShedBeforeAStream(t *testing.T) {
 		for i := range 150 {
 			_, _ = s.Admit(Client{Name: string(rune(i))})
 		}
-		if turn, err := s.AdmitRound(Client{}); turn != nil || err != nil {
+		if turn, err := s.Admit(Client{Round: true}); turn != nil || err != nil {
 			t.Fatalf("after %d samples a round was held back: %v", sample, err)
 		}
 		s.Observe(time.Second)
@@ -135,7 +135,7 @@ func TestACrowdOfStreamsIsShedBeforeThoseOnDuty(t *testing.T) {
 	var refusal error
 	for sample := range 100 {
 		for range 150 {
-			_, refusal = s.AdmitRound(Client{})
+			_, refusal = s.Admit(Client{Round: true})
 		}
 		if turn, err := s.Admit(Client{Duty: true}); turn != nil || err != nil {
 			t.Fatalf("after %d samples one on duty was held back: %v", sample, err)
@@ -144,5 +144,8 @@ func TestACrowdOfStreamsIsShedBeforeThoseOnDuty(t *testing.T) {
 	}
 	if refusal == nil {
 		t.Error("the streams are not shed")
+	}
+	if s.AdmitStream(Client{}) == nil || s.AdmitStream(Client{Duty: true}) != nil {
+		t.Error("a new stream is admitted beside those that are shed, or one on duty is refused")
 	}
 }

@@ -53,12 +53,12 @@ func TestReadyDoesNotWaitForABusyGate(t *testing.T) {
 	g.mu.Lock()
 	turn.Ready()
 	g.mu.Unlock()
-	if err := turn.Wait(t.Context()); err != nil || g.rest.busy != 1 {
-		t.Errorf("it has %d cores: %v", g.rest.busy, err)
+	if err := turn.Wait(t.Context()); err != nil || g.lanes[otherQueries].busy != 1 {
+		t.Errorf("it has %d cores: %v", g.lanes[otherQueries].busy, err)
 	}
 	again := p.Later()
-	if again.Ready(); again.Wait(t.Context()) != nil || g.rest.busy != 1 {
-		t.Errorf("after a second turn it has %d cores", g.rest.busy)
+	if again.Ready(); again.Wait(t.Context()) != nil || g.lanes[otherQueries].busy != 1 {
+		t.Errorf("after a second turn it has %d cores", g.lanes[otherQueries].busy)
 	}
 	p.Leave()
 	mustBeIdle(t, g)

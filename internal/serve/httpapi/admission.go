@@ -38,7 +38,7 @@ func DefaultLimits() admit.Limits {
 func (c *call) clientOf(path string) admit.Client {
 	if strings.HasPrefix(path, shardPrefix) {
 		params := c.URL.Query()
-		return admit.Client{Name: path + " " + params.Get("client"), Duty: params.Get("duty") == "true", Essential: params.Has("essential")}
+		return admit.Client{Name: path + " " + params.Get("client"), Duty: params.Get("duty") == "true", Round: params.Has("round"), Essential: params.Has("essential")}
 	}
 	host, _, _ := net.SplitHostPort(c.RemoteAddr)
 	return admit.Client{Name: host + " " + cmp.Or(c.name, c.role.String()) + " " + path + " " + c.UserAgent(), Duty: c.duty}
@@ -47,6 +47,9 @@ func (c *call) clientOf(path string) admit.Client {
 // onBehalfOf returns the parameters by which another shard knows a call's client.
 func onBehalfOf(who admit.Client) string {
 	params := url.Values{"client": {shortName(who)}, "duty": {strconv.FormatBool(who.Duty)}}
+	if who.Round {
+		params.Set("round", "true")
+	}
 	if who.Essential {
 		params.Set("essential", "true")
 	}

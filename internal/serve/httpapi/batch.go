@@ -35,8 +35,8 @@ const (
 
 // lane says which queries may share a batch.
 type lane struct {
-	subregions string
-	duty       bool
+	subregions  string
+	duty, round bool
 	// only, if set, is the shape of all its queries.
 	only string
 	// client is empty until a batch leaves, and is then whose share its requests count against.
@@ -140,7 +140,7 @@ func (s *Server) answerBatched(c *call, q *query.Query, limit int) (*api.Answer,
 }
 
 func (s *Server) ride(c *call, r rider) (*outcome, error) {
-	way := lane{subregions: api.Subregions(r.Subregions).String(), duty: c.client.Duty}
+	way := lane{subregions: api.Subregions(r.Subregions).String(), duty: c.client.Duty, round: c.client.Round}
 	if s.batches.goesAlone(r.shape) {
 		way.only = r.shape
 	}
@@ -200,7 +200,7 @@ func (s *Server) runBatch(ctx context.Context, way lane, riders []rider) []*outc
 
 // askShards dates some queries, and has each of their shards answer them.
 func (s *Server) askShards(ctx context.Context, way lane, queries []batched) []outcome {
-	c, subregions := errand(ctx, admit.Client{Name: way.client, Duty: way.duty}), queries[0].Subregions
+	c, subregions := errand(ctx, admit.Client{Name: way.client, Duty: way.duty, Round: way.round}), queries[0].Subregions
 	queries = slices.Clone(queries)
 	batchFor := func(own []int) batch {
 		b := batch{Subregions: api.Subregions(own).String(), Queries: slices.Clone(queries)}

@@ -70,7 +70,7 @@ var shardDelegate = shardCall[batch, delegated]{"delegate", func(s *Server, c *c
 	if err := cmp.Or(s.unready(), s.awaitBatchTurn(c)); err != nil {
 		return reply, err
 	}
-	outcomes, err := s.batches.lanes.Join(c.Context(), lane{subregions: b.Subregions, duty: c.client.Duty}, s.mostWait(riders[0].Subregions), riders...)
+	outcomes, err := s.batches.lanes.Join(c.Context(), lane{subregions: b.Subregions, duty: c.client.Duty, round: c.client.Round}, s.mostWait(riders[0].Subregions), riders...)
 	if err != nil {
 		return reply, err
 	}
@@ -177,7 +177,7 @@ func (s *Server) askHub(ctx context.Context, hub int, way lane, queries []batche
 		b.Queries[i].Subregions, b.Queries[i].Sent = nil, s.Now()
 	}
 	var reply delegated
-	if err := s.peers.askProcess(ctx, hub, shardDelegate.path(admit.Client{Name: way.client, Duty: way.duty}), b, &reply); err != nil {
+	if err := s.peers.askProcess(ctx, hub, shardDelegate.path(admit.Client{Name: way.client, Duty: way.duty, Round: way.round}), b, &reply); err != nil {
 		return nil, err
 	} else if len(reply.Answers) != len(queries) {
 		return nil, errHubTrouble

@@ -150,7 +150,7 @@ func (s *Server) admitBatched(c call, q *batched) (_ *call, err error) {
 	if err := s.checkShare(&q.Query, c.clockTrouble == nil); err != nil {
 		return nil, err
 	}
-	c.client = admit.Client{Name: shardPrefix + shardAnswer.name + " " + q.Client, Duty: c.client.Duty}
+	c.client = admit.Client{Name: shardPrefix + shardAnswer.name + " " + q.Client, Duty: c.client.Duty, Round: c.client.Round}
 	if c.permit, err = s.gate.Enter(c.client); err != nil {
 		return nil, err
 	}

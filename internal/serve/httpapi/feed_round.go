@@ -47,7 +47,7 @@ func (f *feed) begin(ctx context.Context) {
 	}
 	f.feeds.mu.Unlock()
 	c := f.creator.within(ctx)
-	c.standing = f.labelled
+	c.client.Round = f.labelled
 	go func() {
 		r.err = f.ask(c, &r)
 		select {

@@ -116,6 +116,9 @@ func (fs *feeds) start(c *call, name feedName, q api.StreamQuery, resolved query
 	if fs.closed {
 		return nil, errShuttingDown
 	}
+	if err := fs.server.shedder.AdmitStream(c.client); err != nil {
+		return nil, err
+	}
 	memory, err := fs.gate.Enter(c.client)
 	if err != nil {
 		return nil, err

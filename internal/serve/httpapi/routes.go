@@ -41,8 +41,6 @@ type call struct {
 	permit *admit.Permit
 	// admitted is set once the call has been to the shedder, so that it waits there only once.
 	admitted bool
-	// standing is set for a round of a stream that has begun, which no proxy can repeat at another replica.
-	standing bool
 	// date is the present as the clock was judged, for a route that reads the ledger. A later reading may have leapt.
 	date    roster.Time
 	arrived time.Time

@@ -42,11 +42,7 @@ func (s *Server) awaitTurn(c *call) error {
 	if err := s.shareLoad(c); err != nil {
 		return err
 	}
-	ask := s.shedder.Admit
-	if c.standing {
-		ask = s.shedder.AdmitRound
-	}
-	turn, err := ask(c.client)
+	turn, err := s.shedder.Admit(c.client)
 	if turn == nil {
 		return err
 	}

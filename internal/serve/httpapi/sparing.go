@@ -31,7 +31,7 @@ func (s *Server) watchFollowers(ctx context.Context) {
 
 // shareLoad tells a client when its queries are better sent to other replicas. A proxy knows only a refusal.
 func (s *Server) shareLoad(c *call) error {
-	crowd := !c.client.Duty && !c.standing && s.awaiting.rest.Load() >= sparedQueries
+	crowd := !c.client.Duty && !c.client.Round && s.awaiting.rest.Load() >= sparedQueries
 	switch {
 	case crowd && s.behindReplica():
 		return admit.ErrBehind
