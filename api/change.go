@@ -19,7 +19,7 @@ func (a *Answer) Apply(e Event) (err error) {
 		*a = *e.Answer
 		a.Subregions, a.Gaps = slices.Clone(a.Subregions), slices.Clone(a.Gaps)
 		a.Pending, a.Readings = slices.Clone(a.Pending), slices.Clone(a.Readings)
-		a.sort()
+		a.Sort()
 	case a.Subregions == nil:
 		return errors.New("the stream did not begin with an answer")
 	case e.Change != nil:
@@ -62,8 +62,7 @@ func (a *Answer) relabel(l *Labeling) error {
 func (a *Answer) ChangeTo(next *Answer) (c Change) {
 	c.Gone.Gaps, c.Gaps = differ(a.Gaps, next.Gaps, compareGaps, sameGap)
 	c.Gone.Pending, c.Pending = differ(a.Pending, next.Pending, comparePending, samePending)
-	// A reading never alters.
-	c.Gone.Readings, c.Readings = differ(a.Readings, next.Readings, compareReadings, func(_, _ *Reading) bool { return true })
+	c.Gone.Readings, c.Readings = differ(a.Readings, next.Readings, compareReadings, func(a, b *Reading) bool { return *a == *b })
 	return c
 }
 
@@ -115,7 +114,8 @@ func (b Band) Holds(value float64) bool {
 // Answers promise only the order of subregion and time. These orders refine
 // that until no two entries of one answer are equal.
 
-func (a *Answer) sort() {
+// Sort puts the entries in the order in which Apply keeps them.
+func (a *Answer) Sort() {
 	slices.SortFunc(a.Gaps, compareGaps)
 	slices.SortFunc(a.Pending, comparePending)
 	slices.SortFunc(a.Readings, compareReadings)
@@ -140,8 +140,10 @@ func comparePending(a, b Pending) int {
 }
 
 func compareGaps(a, b Gap) int {
-	return cmp.Or(a.Subregion-b.Subregion, cmp.Compare(a.From, b.From), a.Sensor-b.Sensor,
-		cmp.Compare(a.Band.low(), b.Band.low()), cmp.Compare(orLowest(a.Value), orLowest(b.Value)))
+	if order := cmp.Or(a.Subregion-b.Subregion, cmp.Compare(a.From, b.From), a.Sensor-b.Sensor); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(a.Band.low(), b.Band.low()), cmp.Compare(orLowest(a.Value), orLowest(b.Value)))
 }
 
 func (b *Band) low() float64 {
@@ -166,7 +168,9 @@ func sameGap(a, b *Gap) bool {
 	return plain(*a) == plain(*b) && sameBand(a.Band, b.Band) && sameNumber(a.KM, b.KM) && sameNumber(a.Value, b.Value)
 }
 
-func samePending(a, b *Pending) bool { return sameBand(&a.Band, &b.Band) && sameNumber(a.KM, b.KM) }
+func samePending(a, b *Pending) bool {
+	return a.Sensor == b.Sensor && a.Subregion == b.Subregion && a.Time == b.Time && sameBand(&a.Band, &b.Band) && sameNumber(a.KM, b.KM)
+}
 
 func sameBand(a, b *Band) bool {
 	return a == b || a != nil && b != nil && sameNumber(a[0], b[0]) && sameNumber(a[1], b[1])
@@ -177,14 +181,15 @@ func sameNumber(a, b *float64) bool { return a == b || a != nil && b != nil && *
 // differ returns the entries that only the first, and only the second, of two sorted lists has.
 func differ[T any](before, after []T, compare func(a, b T) int, same func(a, b *T) bool) (gone, added []T) {
 	for len(before) > 0 && len(after) > 0 {
-		order := compare(before[0], after[0])
-		switch {
+		if same(&before[0], &after[0]) {
+			before, after = before[1:], after[1:]
+			continue
+		}
+		switch order := compare(before[0], after[0]); {
 		case order < 0:
 			gone, before = append(gone, before[0]), before[1:]
 		case order > 0:
 			added, after = append(added, after[0]), after[1:]
-		case same(&before[0], &after[0]):
-			before, after = before[1:], after[1:]
 		default:
 			gone, added, before, after = append(gone, before[0]), append(added, after[0]), before[1:], after[1:]
 		}

@@ -65,6 +65,15 @@ func (q *Query) Choice(plan *roster.Plan) *sheet.Choice {
 	return &sheet.Choice{Plan: plan, Values: q.Values, Sensors: q.Filter.Sensors, KM: q.Filter.KM}
 }
 
+// ConcludeRound is Conclude for a round. Unless its totals are wanted, it leaves out the heading, which costs as much as the gaps do.
+func ConcludeRound(plan *roster.Plan, q api.Query, a *api.Answer, totalsWanted bool) {
+	if totalsWanted {
+		Conclude(plan, q, a)
+	} else {
+		reconcile(api.Time(plan.Period.Milliseconds()), a, nil)
+	}
+}
+
 // Head returns the answer that the events so far add up to, but for the rows of its Sheets. It is valid until the next call.
 func (f *Feed) Head() *api.Answer { return &f.standing.Answer }
 
@@ -127,6 +136,7 @@ func (f *Feed) Confirm(r Round, a *api.Answer) (*api.Change, *api.Labeling) {
 	if !first { // no reader is there yet to be told
 		change = f.standing.changeTo(&next)
 	}
+	f.standing.release()
 	f.standing, change.Late = next, late
 	label := f.label(a.To)
 	f.lapses.Note(api.Event{Answer: &next.Answer})

@@ -3,6 +3,7 @@ package query
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/sheet"
@@ -17,13 +18,34 @@ type standing struct {
 	cursor sheet.Cursor
 }
 
+// spareLists has the room of standing answers that have been replaced. To make it anew for each label was a quarter of all garbage.
+var spareLists = sync.Pool{New: func() any { return new(api.Answer) }}
+
 // standingOf takes a round's answer, and keeps only its Sheets.
 func standingOf(a *api.Answer, choice *sheet.Choice) (s standing) {
-	_ = s.Apply(api.Event{Answer: a}) // an answer always fits
-	s.Sheets, s.cursor = nil, sheet.Cursor{Choice: choice, Sheets: a.Sheets, From: a.From, To: a.To}
+	room := spareLists.Get().(*api.Answer)
+	s.Answer = *a
+	s.Subregions, s.Gaps = refill(room.Subregions, a.Subregions), refill(room.Gaps, a.Gaps)
+	s.Pending, s.Readings = refill(room.Pending, a.Pending), refill(room.Readings, a.Readings)
+	s.Sort()
+	s.Counted, s.Sheets, s.cursor = nil, nil, sheet.Cursor{Choice: choice, Sheets: a.Sheets, From: a.From, To: a.To}
 	// News stretches the window, but the answer has accounted for no slot beyond its own.
 	s.Watermark = min(s.Watermark, s.To)
 	return s
+}
+
+// refill returns a copy of a list that is never nil. It uses the room, unless much of that would be wasted.
+func refill[T any](room, list []T) []T {
+	const small = 64
+	if cap(room) > len(list)+len(list)/2+small {
+		room = nil
+	}
+	return append(emptied(room), list...)
+}
+
+// release gives up the room of its lists.
+func (s *standing) release() {
+	spareLists.Put(&api.Answer{Subregions: s.Subregions, Gaps: s.Gaps, Pending: s.Pending, Readings: s.Readings})
 }
 
 // changeFor is api.Answer.ChangeFor.

@@ -1,6 +1,8 @@
 package export
 
 import (
+	"bytes"
+	"encoding/json"
 	"slices"
 
 	"example.com/levee/api"
@@ -28,10 +30,27 @@ func Event(buf []byte, e api.Event) ([]byte, error) {
 		p.text("}}")
 	default:
 		begin(api.LabelEvent)
-		p.text("{")
-		p.contents(e.Label)
-		p.text("}")
+		p.label(e.Label)
 	}
 	p.text("\n\n")
 	return p.buf, p.err
+}
+
+// label gives the same bytes as encoding/json, which would take several times as long over the parts.
+func (p *pieces) label(l *api.Labeling) {
+	const noParts = `"subregions":[]`
+	bare := *l
+	bare.Subregions = []api.Part{}
+	text, err := json.Marshal(&bare)
+	if err != nil {
+		p.err = err
+		return
+	}
+	parts := bytes.Index(text, []byte(noParts)) + len(noParts) - 1
+	p.buf = append(p.buf, text[:parts]...)
+	for i := range l.Subregions {
+		p.buf = append(appendPart(p.buf, &l.Subregions[i]), ',')
+	}
+	p.endList()
+	p.buf = append(p.buf, text[parts:]...)
 }

@@ -128,7 +128,7 @@ func (f *feed) serve(ctx context.Context) (err error) {
 			}
 		case <-heard:
 			heard, err = nil, f.readNews()
-			rested.Reset(f.feeds.newsSpacing())
+			rested.Reset(f.newsSpacing())
 		case <-rested.C:
 			heard = f.heard
 		case <-f.wanted:

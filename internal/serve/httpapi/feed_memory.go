@@ -10,7 +10,7 @@ import (
 
 const (
 	// feedBytes is what all feeds together may keep before new ones are refused. Those that stand may grow to twice that.
-	feedBytes = 128 << 20
+	feedBytes = 192 << 20
 	// leastFeedBytes is about what a feed takes with an empty answer, and newsBytes what an entry of its news does.
 	leastFeedBytes, newsBytes = 8 << 10, 64
 	// mostBorrowed is the memory for other shards' rows, beyond which new feeds that need any are refused. It holds

@@ -18,9 +18,11 @@ type round struct {
 	sources resume.Sources
 	// held are the feed's sheets when the round began, and sheets are the answer's in full.
 	held, sheets []sheet.Sheet
-	answer       *api.Answer
-	permit       *admit.Permit
-	err          error
+	// mayOpen is set if its answer may be some reader's first.
+	mayOpen bool
+	answer  *api.Answer
+	permit  *admit.Permit
+	err     error
 }
 
 // joined is readers whose first answer must be that of a round begun since
@@ -46,6 +48,7 @@ func (f *feed) begin(ctx context.Context) {
 		f.waiting, f.joining = append(f.waiting, joined{f.joining, r.Round}), nil
 	}
 	f.feeds.mu.Unlock()
+	r.mayOpen = len(f.waiting) > 0
 	c := f.creator.within(ctx)
 	c.client.Round = f.labelled
 	go func() {
@@ -85,7 +88,7 @@ func (f *feed) ask(c *call, r *round) (err error) {
 	if err != nil {
 		return err
 	}
-	query.Conclude(s.Plan, f.query.Query, r.answer)
+	query.ConcludeRound(s.Plan, f.query.Query, r.answer, r.mayOpen || f.query.AllParts)
 	r.sheets, err = sheet.Restore(r.answer.Sheets, r.held)
 	return err
 }

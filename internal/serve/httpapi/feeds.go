@@ -20,10 +20,10 @@ const (
 	mostFeeds = 8192
 	// mostRoundCost keeps one feed to about a fifth of a core at each of its shards.
 	mostRoundCost = 100 * time.Millisecond
-	// A feed that has sent news gathers more for spacingPerFeed for each feed of the process, within these bounds. A flood has
-	// hundreds of batches a second, and to write each by itself would cost several times as much as its rows.
-	leastSpacing, mostSpacing = 25 * time.Millisecond, 150 * time.Millisecond
-	spacingPerFeed            = 50 * time.Microsecond
+	// A feed that has sent news gathers more for spacingPerFeed for each feed of its rank or above, within these bounds.
+	// A flood has hundreds of batches a second, and to write each by itself would cost several times as much as its rows.
+	leastSpacing, mostSpacing = 25 * time.Millisecond, 200 * time.Millisecond
+	spacingPerFeed            = 100 * time.Microsecond
 )
 
 // feeds has one feed for each standing query that anyone is reading. Readers
@@ -35,8 +35,8 @@ type feeds struct {
 	borrowed     borrowedSheets
 	// trips is of the round trips to storage.
 	trips recentLeast
-	// running is the length of byQuery, for those who do not hold the lock.
-	running atomic.Int64
+	// running counts the feeds, and onDuty those of them that are on duty.
+	running, onDuty atomic.Int64
 
 	mu      sync.Mutex
 	byQuery map[feedName]*feed
@@ -108,8 +108,18 @@ func (fs *feeds) costsTooMuch(q query.Query) bool {
 }
 
 // newsSpacing returns how long a feed that has just sent news waits before it sends more.
-func (fs *feeds) newsSpacing() time.Duration {
-	return min(mostSpacing, max(leastSpacing, spacingPerFeed*time.Duration(fs.running.Load())))
+func (f *feed) newsSpacing() time.Duration {
+	others := f.feeds.running.Load()
+	if f.name.duty {
+		others = f.feeds.onDuty.Load()
+	}
+	return min(mostSpacing, max(leastSpacing, spacingPerFeed*time.Duration(others)))
+}
+
+func (fs *feeds) count(f *feed, change int64) {
+	if fs.running.Add(change); f.name.duty {
+		fs.onDuty.Add(change)
+	}
 }
 
 func (fs *feeds) start(c *call, name feedName, q api.StreamQuery, resolved query.Query) (*feed, error) {
@@ -125,7 +135,7 @@ func (fs *feeds) start(c *call, name feedName, q api.StreamQuery, resolved query
 	}
 	f := newFeed(fs, name, q, resolved, c.detached(), memory)
 	fs.byQuery[name] = f
-	fs.running.Add(1)
+	fs.count(f, 1)
 	for _, s := range resolved.Subregions {
 		fs.bySubregion[s] = append(fs.bySubregion[s], f)
 	}
@@ -153,7 +163,7 @@ func (fs *feeds) end(f *feed, why error) {
 		return
 	}
 	delete(fs.byQuery, f.name)
-	fs.running.Add(-1)
+	fs.count(f, -1)
 	for _, s := range f.resolved.Subregions {
 		fs.bySubregion[s] = slices.DeleteFunc(fs.bySubregion[s], func(o *feed) bool { return o == f })
 	}
