@@ -12,6 +12,8 @@ import (
 // to. The answer keeps the promises just after a label; between labels it only
 // gains news. A part that a label does not list is Complete, and counts only its retired sensors.
 //
+// Its work follows the size of the answer. For a large one, use a Sum.
+//
 // It fails if the event does not fit what went before, and the answer is then of no use.
 func (a *Answer) Apply(e Event) (err error) {
 	switch {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/serve/export"
 )
 
 const (
@@ -86,7 +87,7 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 	defer overdue.timer.Stop()
 	opening := time.AfterFunc(api.FirstAnswerPatience, func() { cancel(errTooLarge) })
 	defer opening.Stop()
-	lines := bufio.NewReader(watchedReader{body, quiet, patience})
+	lines := bufio.NewReaderSize(watchedReader{body, quiet, patience}, 16<<10)
 	lag := lateness{began: time.Now()}
 	f.heldUp = 0
 	if due := asked.Load().Add(firstWait + 2*f.client.RoundTrip()); due.Before(lag.began) {
@@ -292,7 +293,8 @@ func readEvent(lines *bufio.Reader) (e api.Event, err error) {
 		case "data": // Levee's is always one line
 			switch name {
 			case api.AnswerEvent:
-				return e, Decode(value, &e.Answer)
+				e.Answer = new(api.Answer)
+				return e, notJSON(export.ReadJSON(value, e.Answer))
 			case api.ChangeEvent:
 				return e, Decode(value, &e.Change)
 			case api.LabelEvent:

@@ -32,28 +32,56 @@ type Update struct {
 //
 // With ErrNoLabel the answer and all its parts become unavailable, and the
 // stream goes on. Any other error is the last, and comes with an empty Update.
+//
+// To keep the readings in one list takes time in proportion to their number. For a flood's, use Follow.
 func (c *Client) Stream(ctx context.Context, q api.StreamQuery) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
-		a := &api.Answer{Label: api.Unavailable}
-		for e, err := range c.Events(ctx, q) {
-			switch {
-			case errors.Is(err, ErrNoLabel):
-				a.Label = api.Unavailable
-				for i := range a.Subregions {
-					a.Subregions[i].Label, a.Subregions[i].Reason = api.Unavailable, ErrNoLabel.Error()
-				}
-			case err == nil:
-				err = a.Apply(e)
-			}
-			if err != nil && !errors.Is(err, ErrNoLabel) {
-				yield(Update{}, err)
-				return
-			}
-			if !yield(Update{a, e}, err) {
-				return
-			}
+		a := new(api.Answer)
+		if err := addUp(c.Events(ctx, q), a, a.Apply, func(e api.Event, err error) bool { return yield(Update{a, e}, err) }); err != nil {
+			yield(Update{}, err)
 		}
 	}
+}
+
+// Step is an Update whose answer is kept by subregion.
+type Step struct {
+	// Sum is what the events so far add up to. The next Step changes it.
+	Sum *api.Sum
+	// Event is the one that was just added.
+	Event api.Event
+}
+
+// Follow is Stream for an answer of any size. Each step costs only what it changes.
+func (c *Client) Follow(ctx context.Context, q api.StreamQuery) iter.Seq2[Step, error] {
+	return func(yield func(Step, error) bool) {
+		sum := new(api.Sum)
+		if err := addUp(c.Events(ctx, q), sum.Head(), sum.Apply, func(e api.Event, err error) bool { return yield(Step{sum, e}, err) }); err != nil {
+			yield(Step{}, err)
+		}
+	}
+}
+
+// addUp applies each event and yields it. It keeps the labels of head unavailable while the stream has none, and returns the error that ends it, if any.
+func addUp(events iter.Seq2[api.Event, error], head *api.Answer, apply func(api.Event) error, yield func(api.Event, error) bool) error {
+	head.Label = api.Unavailable
+	for e, err := range events {
+		switch {
+		case errors.Is(err, ErrNoLabel):
+			head.Label = api.Unavailable
+			for i := range head.Subregions {
+				head.Subregions[i].Label, head.Subregions[i].Reason = api.Unavailable, ErrNoLabel.Error()
+			}
+		case err == nil:
+			err = apply(e)
+		}
+		if err != nil && !errors.Is(err, ErrNoLabel) {
+			return err
+		}
+		if !yield(e, err) {
+			break
+		}
+	}
+	return nil
 }
 
 // Events is Stream for a caller that adds the events up for itself. When a

@@ -40,13 +40,13 @@ func (f *queryFlags) follow(cmd *cobra.Command, c *client.Client) error {
 			printLate(cmd.ErrOrStderr(), f.query.Kind, u.Event.Change.Late)
 		case u.Event.Label == nil:
 		case f.format == "text":
-			printLate(out, f.query.Kind, unprinted.passed(u.Answer))
-			status, err = labelStatus(u.Answer.Label), watcher.update(u.Answer)
+			status, err = labelStatus(u.Sum.Head().Label), watcher.label(u.Sum.Head(), &unprinted)
 		// Labels come twice a second, give or take, and --every must not miss one by a hair.
 		case time.Since(printed) >= f.every-f.every/8:
-			status, printed, watcher.failing = labelStatus(u.Answer.Label), time.Now(), false
-			printLate(cmd.ErrOrStderr(), f.query.Kind, unprinted.passed(u.Answer))
-			err = printAnswer(out, f.format, f.query.Kind, u.Answer)
+			a := u.Sum.Answer()
+			status, printed, watcher.failing = labelStatus(a.Label), time.Now(), false
+			printLate(cmd.ErrOrStderr(), f.query.Kind, unprinted.passed(a))
+			err = printAnswer(out, f.format, f.query.Kind, a)
 		}
 		if err != nil {
 			return err
@@ -81,17 +81,17 @@ func (n *missedNotices) flush(stderr io.Writer) {
 
 // updates follows the query as a stream. If it cannot be one, as when its window
 // does not move or is very large, it is asked again and again.
-func (f *queryFlags) updates(ctx context.Context, c *client.Client) iter.Seq2[client.Update, error] {
-	return func(yield func(client.Update, error) bool) {
+func (f *queryFlags) updates(ctx context.Context, c *client.Client) iter.Seq2[client.Step, error] {
+	return func(yield func(client.Step, error) bool) {
 		var window polledWindow
 		began := time.Now()
-		pass := func(u client.Update, err error) bool {
+		pass := func(u client.Step, err error) bool {
 			if err != nil {
 				window.Failed(began)
 			}
 			return yield(u, err)
 		}
-		for u, err := range c.Stream(ctx, api.StreamQuery{Query: f.query, AllParts: f.format != "text"}) {
+		for u, err := range c.Follow(ctx, api.StreamQuery{Query: f.query, AllParts: f.format != "text"}) {
 			if p := refusal(err); p != nil && p.Status == http.StatusBadRequest {
 				break
 			}
@@ -112,7 +112,7 @@ func (f *queryFlags) updates(ctx context.Context, c *client.Client) iter.Seq2[cl
 }
 
 // poll asks once. If that takes as long as a stream's label lasts, it says so meanwhile.
-func (f *queryFlags) poll(ctx context.Context, c *client.Client, window *polledWindow, yield func(client.Update, error) bool) (more bool) {
+func (f *queryFlags) poll(ctx context.Context, c *client.Client, window *polledWindow, yield func(client.Step, error) bool) (more bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
@@ -127,17 +127,21 @@ func (f *queryFlags) poll(ctx context.Context, c *client.Client, window *polledW
 	select {
 	case <-done:
 	case <-time.After(api.LabelPatience + c.RoundTrip()):
-		if !yield(client.Update{}, client.ErrNoLabel) {
+		if !yield(client.Step{}, client.ErrNoLabel) {
 			return false
 		}
 		<-done
 	}
 	if ctx.Err() != nil || err != nil {
-		return ctx.Err() == nil && yield(client.Update{}, err)
+		return ctx.Err() == nil && yield(client.Step{}, err)
 	}
 	var label api.Labeling
 	if moves := f.query.Last != 0 && f.query.To == 0; moves {
 		label.Missed = window.Polled(a)
 	}
-	return yield(client.Update{Answer: a, Event: api.Event{Answer: a}}, nil) && yield(client.Update{Answer: a, Event: api.Event{Label: &label}}, nil)
+	var sum api.Sum
+	if err := sum.Apply(api.Event{Answer: a}); err != nil {
+		return yield(client.Step{}, err)
+	}
+	return yield(client.Step{Sum: &sum, Event: api.Event{Answer: a}}, nil) && yield(client.Step{Sum: &sum, Event: api.Event{Label: &label}}, nil)
 }

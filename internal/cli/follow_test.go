@@ -38,8 +38,8 @@ func TestAWatchThatPollsSaysSoWhileTheServerHangs(t *testing.T) {
 			close(released)
 			continue
 		}
-		if !warned || err != nil || u.Answer.Label != api.Complete {
-			t.Errorf("warned is %v, and then came %+v, %v", warned, u.Answer, err)
+		if !warned || err != nil || u.Sum.Head().Label != api.Complete {
+			t.Errorf("warned is %v, and then came %+v, %v", warned, u.Sum.Head(), err)
 		}
 		break
 	}

@@ -16,11 +16,11 @@ import (
 const lookUpEvery = 5 * time.Second
 
 // updatesByName is updates, but begins again whenever a stretch that the query names is redefined.
-func (f *queryFlags) updatesByName(ctx context.Context, c *client.Client, stderr io.Writer, every time.Duration) iter.Seq2[client.Update, error] {
+func (f *queryFlags) updatesByName(ctx context.Context, c *client.Client, stderr io.Writer, every time.Duration) iter.Seq2[client.Step, error] {
 	if _, err := api.ParseSubregions(f.subregions.String()); err == nil || len(f.subregions) == 0 {
 		return f.updates(ctx, c)
 	}
-	return func(yield func(client.Update, error) bool) {
+	return func(yield func(client.Step, error) bool) {
 		var began api.Time
 		for again := false; ; again = true {
 			current, end := context.WithCancel(ctx)
@@ -35,9 +35,9 @@ func (f *queryFlags) updatesByName(ctx context.Context, c *client.Client, stderr
 			for u, err := range f.updates(current, c) {
 				if l := u.Event.Label; l != nil {
 					if began == 0 {
-						began = max(u.Answer.From, u.Answer.Started-1)
-					} else if again && began < u.Answer.From { // the new stream knows nothing of the old one's gaps
-						l.Missed = l.Missed.Join(&api.Missed{Subregions: was, From: began, To: u.Answer.From})
+						began = max(u.Sum.Head().From, u.Sum.Head().Started-1)
+					} else if again && began < u.Sum.Head().From { // the new stream knows nothing of the old one's gaps
+						l.Missed = l.Missed.Join(&api.Missed{Subregions: was, From: began, To: u.Sum.Head().From})
 					}
 					again = false
 				}
@@ -49,7 +49,7 @@ func (f *queryFlags) updatesByName(ctx context.Context, c *client.Client, stderr
 			end()
 			if err := <-redefined; err != nil {
 				if refusal(err) != nil {
-					yield(client.Update{}, err)
+					yield(client.Step{}, err)
 				}
 				return
 			}

@@ -45,7 +45,7 @@ func TestAWatchFollowsAStretchThatIsRedefinedAndEndsWhenItIsGone(t *testing.T) {
 	for u, err := range f.updatesByName(t.Context(), c, &stderr, 10*time.Millisecond) {
 		switch last = err; {
 		case u.Event.Label == nil:
-		case len(u.Answer.Subregions) == 1:
+		case len(u.Sum.Head().Subregions) == 1:
 			stretch.Store(&api.Stretch{Name: "Pump", Subregions: api.Span(40, 41)})
 		default:
 			missed = missed.Join(u.Event.Label.Missed)

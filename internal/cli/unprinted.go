@@ -75,6 +75,17 @@ func (u *unprinted) take(e api.Event) {
 	}
 }
 
+// readingsAfter returns those that have not been printed, and were taken after a time.
+func (u *unprinted) readingsAfter(from api.Time) (readings []api.Reading) {
+	for r, printed := range u.readings {
+		if !printed && r.Time > from {
+			readings = append(readings, r)
+		}
+	}
+	slices.SortFunc(readings, api.Reading.Compare)
+	return readings
+}
+
 // passed takes an answer that is being printed, and returns what its window has passed and none had.
 func (u *unprinted) passed(a *api.Answer) *api.Entries {
 	var late api.Entries

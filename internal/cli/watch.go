@@ -15,11 +15,12 @@ type watcher struct {
 	out     io.Writer
 	kind    string
 	failing bool
-	// shown is the last answer's lines, so memory does not grow with time.
+	// shown is the last answer's lines, so memory does not grow with time. Its readings are in rows.
 	shown map[any]bool
+	rows  printedRows
 	// silences is its runs of silence.
 	silences map[silent][]api.Gap
-	label    api.Label
+	labelled api.Label
 	// stamped is the watermark last printed.
 	stamped api.Time
 }
@@ -31,11 +32,22 @@ type silent struct{ sensor, subregion int }
 // quiet levee can be told from a stuck program.
 const heartbeat = api.Time(30 * time.Second / time.Millisecond)
 
+// label prints what a label adds. Of the readings it looks only at those that have come since the last, and not been printed.
+func (w *watcher) label(head *api.Answer, since *unprinted) error {
+	a := *head
+	a.Readings = since.readingsAfter(head.From)
+	late := since.passed(head)
+	late.Readings = slices.DeleteFunc(late.Readings, func(r api.Reading) bool { return !w.rows.isNew(r) })
+	printLate(w.out, w.kind, late)
+	return w.update(&a)
+}
+
+// update prints the lines of an answer that the one before did not have.
 func (w *watcher) update(a *api.Answer) error {
 	out := bufio.NewWriter(w.out)
-	if w.failing || a.Label != w.label || a.Watermark-w.stamped >= heartbeat {
+	if w.failing || a.Label != w.labelled || a.Watermark-w.stamped >= heartbeat {
 		fmt.Fprintf(out, "label    %s, watermark %v\n", plain(string(a.Label)), a.Watermark)
-		w.failing, w.label, w.stamped = false, a.Label, a.Watermark
+		w.failing, w.labelled, w.stamped = false, a.Label, a.Watermark
 	}
 	before := w.shown
 	w.shown = make(map[any]bool, len(before))
@@ -69,6 +81,7 @@ func (w *watcher) update(a *api.Answer) error {
 		}
 	}
 	w.printNew(out, a.Pending, a.Readings, isNew)
+	w.rows.forgetBefore(a.From)
 	return out.Flush()
 }
 
@@ -99,7 +112,7 @@ func (w *watcher) printNew(out io.Writer, pending []api.Pending, readings []api.
 		}
 	}
 	for _, r := range readings {
-		if isNew(r) {
+		if w.rows.isNew(r) {
 			fmt.Fprintf(out, "reading  %v  subregion %d  sensor %d  %s\n", r.Time, r.Subregion, r.Sensor, valueText(r.Value, w.kind))
 		}
 	}

@@ -50,7 +50,7 @@ func (s *standing) release() {
 
 // changeFor is api.Answer.ChangeFor.
 func (s *standing) changeFor(news api.Entries) api.Change {
-	unknown := api.Entries{Readings: make([]api.Reading, 0, len(news.Readings))}
+	unknown := api.Entries{Readings: slices.Grow([]api.Reading(nil), len(news.Readings))}
 	for _, r := range news.Readings {
 		if !s.cursor.AnyAt(r.Subregion, r.Sensor, r.Time, func(known api.Reading) bool { return known == r }) {
 			unknown.Readings = append(unknown.Readings, r)

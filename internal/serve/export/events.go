@@ -40,10 +40,10 @@ func Event(buf []byte, e api.Event) ([]byte, error) {
 func (p *pieces) label(l *api.Labeling) {
 	const noParts = `"subregions":[]`
 	bare := *l
-	bare.Subregions = []api.Part{}
+	bare.Subregions = l.Subregions[:0]
 	text, err := json.Marshal(&bare)
-	if err != nil {
-		p.err = err
+	if err != nil || len(l.Subregions) == 0 {
+		p.buf, p.err = append(p.buf, text...), err
 		return
 	}
 	parts := bytes.Index(text, []byte(noParts)) + len(noParts) - 1

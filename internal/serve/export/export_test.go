@@ -116,11 +116,13 @@ func TestEventsAreTheStandardEncoding(t *testing.T) {
 	a.Gaps, a.Readings[0].KM = slices.Repeat(a.Gaps, 17), 0
 	entries := api.Entries{Gaps: a.Gaps, Pending: a.Pending, Readings: a.Readings[:2]}
 	change, label := &api.Change{Entries: entries, Gone: entries}, &api.Labeling{Label: api.Suspect}
+	listing := &api.Labeling{Subregions: a.Subregions, Missed: &api.Missed{Subregions: []int{}}}
 	for _, tc := range []struct {
 		name  string
 		event api.Event
 		data  any
-	}{{"answer", api.Event{Answer: a}, a}, {"change", api.Event{Change: change}, change}, {"label", api.Event{Label: label}, label}} {
+	}{{"answer", api.Event{Answer: a}, a}, {"change", api.Event{Change: change}, change}, {"label", api.Event{Label: label}, label},
+		{"label", api.Event{Label: listing}, listing}} {
 		data, _ := json.Marshal(tc.data)
 		if got, err := Event([]byte(":\n\n"), tc.event); err != nil || string(got) != fmt.Sprintf(":\n\nevent: %s\ndata: %s\n\n", tc.name, data) {
 			t.Errorf("got %.900s, %v\nwant %.900s", got, err, data)
