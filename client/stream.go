@@ -177,9 +177,11 @@ type follower struct {
 func (f *follower) missStart(a *api.Answer) {
 	m := &api.Missed{From: max(a.From-api.Time(time.Since(f.began).Milliseconds())-1, a.Started-1), To: a.From}
 	for _, p := range a.Subregions {
-		m.Subregions = append(m.Subregions, p.Subregion)
+		if p.Started == 0 { // or else it began only within the window
+			m.Subregions = append(m.Subregions, p.Subregion)
+		}
 	}
-	if m.From < m.To {
+	if m.From < m.To && len(m.Subregions) > 0 {
 		f.missed = f.missed.Join(m)
 	}
 }

@@ -44,6 +44,7 @@ const (
 	recordsAreKept    Rule = "alarms, proofs and operator actions are kept"
 	eventsAddUp       Rule = "a stream's events add up to an answer"
 	labelsAreFresh    Rule = "a stream's label is for a query asked just before"
+	lapsesAreNamed    Rule = "what a stream's window passes while it is unavailable is sent, or named as missed"
 	poorSiteIsHidden  Rule = "while one control site is poor, the others answer for healthy parts"
 	poorSiteIsNamed   Rule = "a poor control site raises no alarm about sound storage nodes"
 	truthIsSound      Rule = "the truth log fits the network"

@@ -14,6 +14,8 @@ type streamSum struct {
 	// envelope has all but the entries.
 	envelope api.Answer
 	entries  map[int]*api.Answer
+	// vouched has the watermark of each part's latest label that was not unavailable.
+	vouched map[int]api.Time
 }
 
 func (s *streamSum) in(subregion int) *api.Answer {

@@ -33,6 +33,7 @@ func (c *Checker) Streamed(e *loadgen.Streamed) {
 	}
 	switch event := e.Event; {
 	case event.Answer != nil:
+		sum.vouched = map[int]api.Time{}
 		j.pushed(e, &sum.envelope, &api.Entries{Gaps: event.Answer.Gaps, Pending: event.Answer.Pending, Readings: event.Answer.Readings})
 	case event.Change != nil:
 		j.pushed(e, &sum.envelope, &event.Change.Entries)
@@ -44,6 +45,7 @@ func (c *Checker) Streamed(e *loadgen.Streamed) {
 		for _, p := range j.matched(x, sum) {
 			j.part(p)
 		}
+		j.lapses(e, sum)
 	}
 }
 

@@ -101,6 +101,40 @@ func count(happened bool) int {
 	return 0
 }
 
+// The shard reads its backlog before it serves, by which time the window has passed some of that.
+func TestWhatTheWindowPassesWhileAShardIsDownIsNamedAsMissed(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`
+extends: storm
+layout: {subregions: 4, sensors: 40, length: 150}
+deployment: {shard_size: 2}
+queries: {rate: 0, census: 0, watch: 1}
+values: {floods: [{subregions: all, at: 10s, rise: 10s, share: 0.8}]}
+faults: [{what: kill, who: control 2, at: 40s, for: 150s}, {what: kill, who: control 3, at: 40s, for: 150s}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := func(streamed func(*loadgen.Streamed)) *sim.Result {
+		r, err := sim.Run(t.Context(), sc, sim.Options{For: 240 * time.Second, Streamed: streamed})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return r
+	}
+	if r := run(nil); r.BrokenPromises > 0 {
+		t.Errorf("%v", r)
+	}
+	// The checker must notice if the labels do not say so.
+	r := run(func(e *loadgen.Streamed) {
+		if e.Event.Label != nil {
+			e.Event.Label.Missed = nil
+		}
+	})
+	if !strings.Contains(r.Details(), "named as missed") {
+		t.Errorf("without missed: %v", r)
+	}
+}
+
 func TestAStreamGetsWhatArrivesAfterItsWindowHasPassed(t *testing.T) {
 	t.Parallel()
 	sc, err := scenario.Parse(t.Name(), []byte(`

@@ -137,6 +137,7 @@ func (f *feed) finish(r round) error {
 	if label.Degraded = s.worthLeaving(r.answer); label.Degraded {
 		label.Doubts = s.streamDoubts(r.answer)
 	}
+	label.Missed = query.Owed(s.Plan, label.Missed)
 	marked := feedLabel{Labeling: label, position: f.tracker.Confirm(r.sources, r.answer).Text(), untold: f.untold && label.Missed != nil,
 		stale: s.staleAt(r.answer)}
 	f.untold = false

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/ledger/resume"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/export"
 )
 
@@ -34,6 +36,7 @@ type feedLabel struct {
 // That goes out between the feed's events, so that it holds up no fresh reading. Meanwhile its labels repeat the position with which it came.
 type place struct {
 	resume.Reader
+	plan *roster.Plan
 	// idEnd ends each label.
 	idEnd string
 	// came is the id with which it came, or nil.
@@ -51,7 +54,7 @@ type owed struct {
 }
 
 func (s *Server) newPlace(q api.StreamQuery) (place, error) {
-	p := place{Reader: resume.Reader{Stream: s.streamOf(q.Query)}}
+	p := place{Reader: resume.Reader{Stream: s.streamOf(q.Query)}, plan: s.Plan}
 	if q.LastEventID != "" {
 		id, err := resume.Parse(q.LastEventID)
 		if err != nil {
@@ -141,7 +144,7 @@ func (p *place) sendLabel(shared *feedLabel, send func([]byte) error) error {
 	}
 	if len(p.owed) > 0 || p.missed != nil {
 		l := *shared.Labeling
-		l.Missed, l.Resuming, p.missed = l.Missed.Join(p.missed), len(p.owed) > 0, nil
+		l.Missed, l.Resuming, p.missed = query.Owed(p.plan, l.Missed.Join(p.missed)), len(p.owed) > 0, nil
 		var err error
 		if text, err = export.Event(nil, api.Event{Label: &l}); err != nil {
 			return err

@@ -180,7 +180,7 @@ func TestALabelKeepsTheOldIDUntilAllThatWasMissedIsSentOrNamed(t *testing.T) {
 	t.Parallel()
 	came := resume.ID{Position: resume.Position{At: 5}}
 	share := &missedShare{found: make(chan struct{}), pieces: [][]byte{nil}, span: &api.Missed{Subregions: []int{1}, From: 1, To: 2}}
-	p := place{came: &came, owed: []owed{{missedShare: share}}, idEnd: "reader\n\n"}
+	p := place{plan: planFromTheEpoch(), came: &came, owed: []owed{{missedShare: share}}, idEnd: "reader\n\n"}
 	shared := &feedLabel{Labeling: new(api.Labeling), position: "new."}
 	label := func() string {
 		if err := p.writeOwed(nil, nil); err != nil {
@@ -199,6 +199,10 @@ func TestALabelKeepsTheOldIDUntilAllThatWasMissedIsSentOrNamed(t *testing.T) {
 	}
 }
 
+func planFromTheEpoch() *roster.Plan {
+	return must(roster.NewPlan(roster.DefaultConfig(roster.Time(time.Millisecond), 2)))
+}
+
 // textOf returns what a reader is sent of a label.
 func (p *place) textOf(l *feedLabel) (text string) {
 	err := p.sendLabel(l, func(more []byte) error {
@@ -210,7 +214,7 @@ func (p *place) textOf(l *feedLabel) (text string) {
 
 func TestAStaleLabelIsLeftOutAndTheNextSaysWhatThatMissed(t *testing.T) {
 	t.Parallel()
-	p, missed := place{idEnd: "reader\n\n"}, &api.Missed{Subregions: []int{1}, From: 1, To: 2}
+	p, missed := place{plan: planFromTheEpoch(), idEnd: "reader\n\n"}, &api.Missed{Subregions: []int{1}, From: 1, To: 2}
 	label := func(l *api.Labeling, life time.Duration) *feedLabel {
 		return &feedLabel{Labeling: l, text: must(export.Event(nil, api.Event{Label: l})), stale: time.Now().Add(life)}
 	}
