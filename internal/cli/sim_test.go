@@ -30,3 +30,22 @@ func TestSimAndCampaignCommandLines(t *testing.T) {
 		}
 	}
 }
+
+func TestASurgeIsPlayedAndAMissedGuardCanFailIt(t *testing.T) {
+	const surge = "sim surge --subregions 4 --set layout=small --set onset=0s --set filling=0s --for 45s --set attackers=[]"
+	const lossy = surge + " --set report_loss=0.9"
+	for line, want := range map[string]struct {
+		status int
+		says   string
+	}{
+		surge + " --require-guards": {0, "viewers wait"},
+		lossy:                       {0, "guard MISSED"},
+		lossy + " --require-guards": {statusMissed, "missed guards: delivered by the watermark"},
+		"bench surge --for 1s":      {statusUsage, "height lasts at least 30s"},
+	} {
+		var out bytes.Buffer
+		if status := Main(strings.Fields(line), &out, &out); status != want.status || !strings.Contains(out.String(), want.says) {
+			t.Errorf("levee %s: exit status %d\n%s", line, status, &out)
+		}
+	}
+}

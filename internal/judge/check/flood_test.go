@@ -203,3 +203,24 @@ func TestAStreamsSumRefusesWhatNoAnswerCouldHold(t *testing.T) {
 		}
 	}
 }
+
+func TestAllCoresGiveTheSameVerdict(t *testing.T) {
+	w := newWorld()
+	w.events, w.Query.Subregions, w.Answer.Subregions, w.Answer.Gaps, w.Answer.Readings = nil, api.Span(0, subregions-1), nil, nil, nil
+	w.Answer.Label = api.Complete
+	const each = worthSharing / 2
+	for s := range subregions {
+		w.Answer.Subregions = append(w.Answer.Subregions, api.Part{Subregion: s, Label: api.Complete, Expected: each, Delivered: each})
+		for n := range each {
+			row := api.Reading{Sensor: s*each + n, Subregion: s, Time: start + second + api.Time(n), Value: 90}
+			if w.add(store(row.Sensor, row.Time, row.Value, s)...); n == 7*s {
+				row.Value++
+			}
+			w.Answer.Readings = append(w.Answer.Readings, row)
+		}
+	}
+	one, all := w.check(Options{}), w.check(Options{AllCores: true})
+	if one.Broken[nothingForged] != subregions || one.Broken[completeIsWhole] != subregions || !reflect.DeepEqual(one.Verdict, all.Verdict) {
+		t.Errorf("one core finds\n%s\nand all find\n%s", one.Details(), all.Details())
+	}
+}

@@ -141,12 +141,10 @@ func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since 
 	beside.Wait()
 
 	// A scenario may leave a radio down. That costs its figures, not the run.
-	var radioErr error
-	r.Radio, radioErr = radioFigures(context.WithoutCancel(ctx), c)
-	if radioErr != nil {
+	radio, radioErr := radioFigures(context.WithoutCancel(ctx), c)
+	if r.setRadio(radio); radioErr != nil {
 		o.Notify(fmt.Sprint("no radio figures: ", radioErr))
 	}
-	r.Void = r.Radio != nil && (r.Radio.LagP99Ms > radiohost.MostLag.Milliseconds() || r.Radio.OverloadedSeconds > 0)
 	return errors.Join(err, meterErr, operatorErr)
 }
 

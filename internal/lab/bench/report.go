@@ -46,7 +46,7 @@ type Report struct {
 	memory map[string][]float64
 }
 
-// String ends with a summary of under 2,000 characters, or with a story's timeline.
+// String ends with a summary, or with a story's timeline.
 func (r *Report) String() string {
 	text := r.Details() + r.whereTheTimeGoes() + fmt.Sprintf("%s, %d subregions, seed %d, %.6g queries/s for %.0f s, %d cores\n",
 		r.Scenario, r.Subregions, r.Seed, r.Rate, r.Seconds, r.Cores) + r.Summary()
@@ -62,10 +62,18 @@ func (r *Report) String() string {
 	text += r.usageLine("CPU cores", "%.2f", func(u usage.Role) float64 { return u.Cores })
 	text += r.busiestLine() + r.usageLine("memory MB", "%.0f", func(u usage.Role) float64 { return u.Megabytes })
 	text += check.Line("first complete", "%v after launch", r.UntilComplete)
+	if w := r.WorstSurface; w != nil && r.Surge != "" { // its summary is longer than a screen
+		text += check.Line("in short", "%d broken promises, %d missed guards; to surface, worst p99 %v, worst reading %v; wait p99 %v",
+			r.BrokenPromises, len(r.MissedGuards()), w.P99, check.Took(r.StreamSurface.All.Quantile(1)), check.Took(r.Waits.All.Quantile(0.99)))
+	}
 	if r.Void {
 		text += check.Line("VOID", "the simulator fell behind, so these figures do not count")
 	}
 	return text + r.Timeline()
+}
+
+func (r *Report) setRadio(radio *radiohost.Figures) {
+	r.Radio, r.Void = radio, radio != nil && (radio.LagP99Ms > radiohost.MostLag.Milliseconds() || radio.OverloadedSeconds > 0)
 }
 
 // MissedGuards returns the names of those that did not hold, or could not be shown to.
