@@ -747,6 +747,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Places: cells, blocks, districts, shards and breaks](places.md)
 - [Who must answer](quorums.md)
 - [One change of the stored format](one-format.md)
+- [The gate for alarms as cells](cells-gate.md)
 
 ## Measurements and the code's shape
 
