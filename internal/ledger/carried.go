@@ -90,6 +90,8 @@ func (l *Ledger) EnterCarried(all []report.Digest) {
 		})
 		l.setCarried(d.Subregion, d.Period, slices.Concat(digests[:i], []report.Digest{d}, digests[i:]))
 		l.subregion(d.Subregion).noteCarried(d.Claim)
+		home, member := l.plan.Home(d.Sensor)
+		l.subregion(home).forgetFinding(l.plan.Kind(d.Sensor), member)
 		l.endLists(d.Slot)
 		if l.Retired(d.Slot) {
 			l.weighAgain(d.Subregion, d.Period)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 
 	"example.com/levee/api"
@@ -21,24 +22,30 @@ type lastWord = atomic.Pointer[latest.Reading]
 // AppendLatest adds to an answer this shard's latest.Share of a query. The ledger must own its subregions. Between is as in AppendLongPart.
 func (l *Ledger) AppendLatest(a *api.Answer, q query.Query, between func() error) error {
 	var homes []int
-	sensors := 0
 	for _, s := range q.Subregions {
 		for home := range l.plan.Around(s).All {
 			if len(homes) == 0 || home > homes[len(homes)-1] {
-				homes, sensors = append(homes, home), sensors+l.plan.SensorsOf(home, q.Kind)+l.plan.Spares
+				homes = append(homes, home)
 			}
 		}
 	}
 	// Going by homes finds each sensor once, even if it crosses a border between two turns at the lock.
-	all := make([]latest.Reading, 0, sensors)
+	room := readingRooms.Get().(*[]latest.Reading)
+	defer readingRooms.Put(room)
+	*room = (*room)[:0]
 	f := lastFinder{Ledger: l, q: &q, fetched: map[[2]int]*page{}}
 	for _, home := range homes {
-		all = f.appendHome(all, home)
+		*room = f.appendHome(*room, home)
 		if err := between(); err != nil {
 			return err
 		}
 	}
-	share := latest.NewShare(l.plan, &q, all)
+	share := latest.NewShare(l.plan, &q, *room, func(s int) *latest.Counted {
+		if !isShared(&q) {
+			return nil
+		}
+		return &l.subregion(s).newest[q.Kind].counted
+	})
 	if q.Latest.ByPlace {
 		if err := l.ratePlaces(share, &q, between); err != nil {
 			return err
@@ -48,48 +55,45 @@ func (l *Ledger) AppendLatest(a *api.Answer, q query.Query, between func() error
 	return nil
 }
 
+var readingRooms = sync.Pool{New: func() any { return new([]latest.Reading) }}
+
+// isShared reports whether others are likely to ask for what a query finds: it is about the present, and has no filter.
+func isShared(q *query.Query) bool { return q.To >= q.Watermark && q.Filter.IsZero() }
+
 // lastFinder finds the newest readings of one home's sensors at a time. What it holds is good only for one turn at the lock.
 type lastFinder struct {
 	*Ledger
 	q *query.Query
 	// fetched has the pages that are not in memory, by subregion and period.
 	fetched map[[2]int]*page
+	carried trailFinder
 }
 
-func (f *lastFinder) appendHome(all []latest.Reading, home int) []latest.Reading {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	clear(f.fetched)
-	carried := trailFinder{Ledger: f.Ledger, to: f.q.To}
-	sub := f.subregion(home)
-	for i := range sub.index[f.q.Kind] {
-		w := &sub.index[f.q.Kind][i]
-		owed := f.plan.LastDue(w.id, min(f.q.To, f.q.Watermark))
-		if !f.q.Filter.Wants(w.id) || max(0, owed) < f.floor {
-			continue
-		}
-		due := f.plan.LastDue(w.id, f.q.To)
-		r := f.newestLogged(home, w, due)
-		f.markFirstHeard(&r, sub.Tracks[w.member])
-		if c, s := carried.newest(w.id); c != nil && c.Last >= r.Heard {
-			r.Chosen = r.Chosen || c.Last > r.Heard
-			f.takeBand(&r, c.Last, s, c.Band)
-		}
-		switch slot := (roster.Slot{Sensor: w.id, Period: owed}); {
-		case f.revokedBy(w.id, f.q.To):
-			r.State = latest.Revoked
-		case r.Heard >= max(0, owed):
-			r.State = latest.Reporting
-		case f.Owes(slot):
-			r.State = latest.Silent
-		case f.Retired(slot):
-			r.State = latest.Retired
-		default:
-			continue // a spare, or its first slot is yet to come
-		}
-		all = append(all, r)
+// find returns a sensor's newest reading and its state, unless it is not to be listed.
+func (f *lastFinder) find(home int, w *sensorIndex) (r latest.Reading, isListed bool) {
+	owed := f.plan.LastDue(w.id, min(f.q.To, f.q.Watermark))
+	if !f.q.Filter.Wants(w.id) || max(0, owed) < f.floor {
+		return r, false
 	}
-	return all
+	r = f.newestLogged(home, w, f.plan.LastDue(w.id, f.q.To))
+	f.markFirstHeard(&r, f.subregion(home).Tracks[w.member])
+	if c, s := f.carried.newest(w.id); c != nil && c.Last >= r.Heard {
+		r.Chosen = r.Chosen || c.Last > r.Heard
+		f.takeBand(&r, c.Last, s, c.Band)
+	}
+	switch slot := (roster.Slot{Sensor: w.id, Period: owed}); {
+	case f.revokedBy(w.id, f.q.To):
+		r.State = latest.Revoked
+	case r.Heard >= max(0, owed):
+		r.State = latest.Reporting
+	case f.Owes(slot):
+		r.State = latest.Silent
+	case f.Retired(slot):
+		r.State = latest.Retired
+	default:
+		return r, false // a spare, or its first slot is yet to come
+	}
+	return r, true
 }
 
 // revokedBy reports whether a sensor is locked out of its next slot after some time. What it said last is then not to be ranked.

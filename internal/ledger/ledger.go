@@ -105,6 +105,8 @@ type subregionState struct {
 	shelves *[shelvedBlocks]shelf
 	// ratings has the rates that queries have left, by kind.
 	ratings *[roster.Kinds]ratings
+	// newest has what they have left of the newest readings.
+	newest *[roster.Kinds]newest
 	// km has Plan.KM for each X. It lies in places.
 	km     *[256]float64
 	places *excerpt.Places
@@ -190,7 +192,7 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 		sub := l.subregion(s)
 		sub.pages, sub.shelves = map[roster.Period]*page{}, new([shelvedBlocks]shelf)
 		sub.places = &excerpt.Places{Subregion: s}
-		sub.km, sub.ratings = &sub.places.KM, new([roster.Kinds]ratings)
+		sub.km, sub.ratings, sub.newest = &sub.places.KM, new([roster.Kinds]ratings), new([roster.Kinds]newest)
 		for x := range sub.km {
 			sub.km[x] = plan.KM(s, uint8(x))
 		}

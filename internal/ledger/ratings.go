@@ -67,7 +67,7 @@ func (l *Ledger) instantBy(s int, t roster.Time) roster.Time {
 // rateUpTo sets the rates of one subregion's places, by readings of earliest < time <= end. They end a little sooner if that is the present.
 func (pr *placeRater) rateUpTo(places []latest.Place, earliest, end roster.Time) {
 	s := places[0].Subregion
-	shared := pr.q.To >= pr.q.Watermark && pr.q.Filter.IsZero()
+	shared := isShared(pr.q)
 	if shared {
 		end = pr.instantBy(s, end)
 	}

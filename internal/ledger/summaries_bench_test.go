@@ -23,6 +23,8 @@ type reporting struct {
 	// byPhase has the sensors in the order of their turns, and next counts those that have been taken.
 	byPhase []roster.SensorID
 	next    int
+	// lift is added to the readings of one length of each subregion.
+	lift roster.Value
 }
 
 func newReporting(tb testing.TB, subregions, sensors int, past time.Duration) *reporting {
@@ -48,6 +50,9 @@ func (s *reporting) pass(d time.Duration) {
 		}
 		if t := reports(s.plan, s.r, slot); s.r.IntN(2000) > 0 {
 			t.Value, t.X = roster.Value(880+60*s.r.NormFloat64()), uint8(slot.Sensor*37)
+			if t.X < 60 {
+				t.Value += s.lift
+			}
 			all = append(all, t)
 		}
 	}

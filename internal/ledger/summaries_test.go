@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -30,6 +31,7 @@ func (s *reporting) stir() {
 		recent.Witnessed, recent.HasReading = []report.Claim{recent.Claim(s.plan)}, false
 		s.Enter([]Verified{recent})
 	case n < 95:
+		recent.Period += roster.Period(r.IntN(2))
 		s.EnterCarried([]report.Digest{{Claim: recent.Claim(s.plan)}})
 	case n < 97:
 		s.Obey(Order{Sensor: recent.Sensor, Verb: Retire, First: now})
@@ -38,12 +40,13 @@ func (s *reporting) stir() {
 	}
 }
 
-// afresh calls ask with none of the rates that queries have left, and then puts those back.
+// afresh calls ask with none of the rates and findings that queries have left, and then puts those back.
 func (s *reporting) afresh(ask func()) {
 	for i := range s.subregions {
 		sub := &s.subregions[i]
-		defer func(kept *[roster.Kinds]ratings) { sub.ratings = kept }(sub.ratings)
-		sub.ratings = new([roster.Kinds]ratings)
+		ratingsBefore, newestBefore := sub.ratings, sub.newest
+		defer func() { sub.ratings, sub.newest = ratingsBefore, newestBefore }()
+		sub.ratings, sub.newest = new([roster.Kinds]ratings), new([roster.Kinds]newest)
 	}
 	ask()
 }
@@ -144,5 +147,41 @@ func TestSummariesChangeNoOverview(t *testing.T) {
 		if got != want || !reflect.DeepEqual(a.Readings, listed) || !reflect.DeepEqual(a.Subregions, whole.Subregions) || !reflect.DeepEqual(a.Gaps, whole.Gaps) {
 			t.Fatalf("step %d: %+v and %+v, not %+v and %+v, for %+v", step, got, a.Subregions, want, whole.Subregions, q)
 		}
+	}
+}
+
+func TestSummariesChangeNoLatestReadingOrPlace(t *testing.T) {
+	divided := 0
+	for seed := range uint64(3) {
+		s := newReporting(t, 3, 60, 18*time.Minute)
+		s.r, s.lift = rand.New(rand.NewPCG(seed, 4)), 500
+		for step := range 500 {
+			s.stir()
+			q := s.query(2 * time.Minute)
+			q.Kind, q.Subregions = roster.Kind(s.r.IntN(4)/3), q.Subregions[s.r.IntN(4)/3:]
+			q.Watermark = q.To.Add(-time.Duration(s.r.IntN(2)*s.r.IntN(16_000)) * time.Millisecond)
+			wanted := query.Latest{ByPlace: s.r.IntN(2) == 0, Top: s.r.IntN(2) * 3}
+			got := s.latest(q, wanted)
+			var fresh *api.Latest
+			s.afresh(func() { fresh = s.latest(q, wanted) })
+			if !reflect.DeepEqual(got, fresh) {
+				t.Fatalf("seed %d, step %d: %s", seed, step, difference(got, fresh))
+			}
+			// This filter leaves out no sensor, but has nothing shared. The rates then end at the watermark.
+			q.Filter.Sensors = api.SensorSet{{0, 1000}}
+			alone := s.latest(q, wanted)
+			for i := range min(len(alone.Places), len(got.Places)) {
+				alone.Places[i].Rate, alone.Places[i].Direction = got.Places[i].Rate, got.Places[i].Direction
+			}
+			if !reflect.DeepEqual(got, alone) {
+				t.Fatalf("seed %d, step %d: %s", seed, step, difference(got, alone))
+			}
+			if len(got.Places) > len(q.Subregions) {
+				divided++
+			}
+		}
+	}
+	if divided < 100 {
+		t.Errorf("only %d answers had a divided subregion", divided)
 	}
 }

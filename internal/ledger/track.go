@@ -216,6 +216,7 @@ func (l *Ledger) reindex(sub *subregionState, id roster.SensorID, member int) {
 	w, t := &sub.index[l.plan.Kind(id)][sub.indexOf[member]], sub.Tracks[member]
 	l.endViews(id)
 	sub.lastWords[member] = lastWord{}
+	sub.forgetFinding(l.plan.Kind(id), member)
 	open := run{First: 0, Last: roster.MaxPeriods - 1}
 	w.lastSilent = math.MinInt64
 	if len(t) > 0 {

@@ -15,6 +15,8 @@ type ground struct {
 	reporting []uint8
 }
 
+func (g *ground) reset() { g.sure, g.stale, g.reporting = g.sure[:0], g.stale[:0], g.reporting[:0] }
+
 func (g *ground) add(r *Reading, plan *roster.Plan, scale *roster.Scale) {
 	level, known := r.earlierValue()
 	if r.located(plan) && (!r.Chosen || r.State == Reporting) {
@@ -38,9 +40,9 @@ func (g *ground) add(r *Reading, plan *roster.Plan, scale *roster.Scale) {
 // samples returns those that count, sorted.
 func (g *ground) samples(plan *roster.Plan) []sample {
 	reach := int(samePlace * Cells / plan.Length)
-	all := slices.Concat(g.sure, slices.DeleteFunc(g.stale, func(s sample) bool {
+	g.sure = append(g.sure, slices.DeleteFunc(g.stale, func(s sample) bool {
 		return slices.ContainsFunc(g.reporting, func(cell uint8) bool { return int(max(cell, s.cell())-min(cell, s.cell())) <= reach })
-	}))
-	slices.Sort(all)
-	return all
+	})...)
+	slices.Sort(g.sure)
+	return g.sure
 }

@@ -73,7 +73,7 @@ func joinShares(plan *roster.Plan, q *query.Query, packed [][]byte) (*Share, err
 			settled = append(settled, r)
 		}
 	}
-	if whole.count(settled, plan, &plan.Scales[q.Kind]); !q.Latest.ByPlace {
+	if countInto(whole.Places, settled, plan, &plan.Scales[q.Kind]); !q.Latest.ByPlace {
 		whole.Listed = append(whole.Listed, settled...)
 	}
 	return whole, nil

@@ -93,16 +93,32 @@ func (p *Place) sensors() api.Census {
 	return c
 }
 
-// worst sorts the places. Unless top is 0 it keeps so many, and so many again that are blind.
-func worst(places []Place, top int) []Place {
-	slices.SortStableFunc(places, func(a, b Place) int {
-		return cmp.Or(cmp.Compare(b.level(), a.level()), a.Subregion-b.Subregion, cmp.Compare(a.First, b.First))
+// worst returns the places, worst first. Unless top is 0 it keeps so many, and so many again that are blind.
+func worst(all []Place, top int) []Place {
+	type rank struct {
+		level float64
+		place int
+	}
+	ranks := make([]rank, len(all))
+	for i := range all {
+		ranks[i] = rank{all[i].level(), i}
+	}
+	slices.SortFunc(ranks, func(a, b rank) int {
+		if a.level != b.level {
+			return cmp.Compare(b.level, a.level)
+		}
+		p, o := &all[a.place], &all[b.place]
+		return cmp.Or(p.Subregion-o.Subregion, cmp.Compare(p.First, o.First), a.place-b.place)
 	})
+	var places []Place
 	kept := map[bool]int{}
-	return slices.DeleteFunc(places, func(p Place) bool {
-		kept[p.Census.Blind()]++
-		return top > 0 && kept[p.Census.Blind()] > top
-	})
+	for _, r := range ranks {
+		p := &all[r.place]
+		if kept[p.Census.Blind()]++; top == 0 || kept[p.Census.Blind()] <= top {
+			places = append(places, *p)
+		}
+	}
+	return places
 }
 
 // count adds a sensor whose last position is here, or nearest to here.
@@ -195,12 +211,21 @@ func standingOut(samples []sample) (from, to int) {
 	mayCut := func(i int) bool { return i == 0 || i == len(samples) || samples[i-1].cell() != samples[i].cell() }
 	// explained is how much of the sum of squares goes, once the run has a mean of its own.
 	var explained float64
-	for i := range samples {
-		var n, excess float64
-		for j, s := range samples[i:] {
-			n, excess = n+1, excess+(s.value()-mean)
-			if pairs := n * (count - n); excess*excess*count > explained*pairs && min(n, count-n) >= fewestApart && math.Abs(excess)*count >= pairs*step && mayCut(i) && mayCut(i+j+1) {
-				from, to, explained = i, i+j+1, excess*excess*count/pairs
+	// The excess of a run over the mean is the difference of two of these, so it is at most their range.
+	excesses := make([]float64, 1, 256)
+	for i, s := range samples {
+		excesses = append(excesses, excesses[i]+s.value()-mean)
+	}
+	most := slices.Max(excesses) - slices.Min(excesses)
+	for n := fewestApart; n <= len(samples)-fewestApart; n++ {
+		pairs := float64(n * (len(samples) - n))
+		if most*count < pairs*step { // as for nearly every length, where the ground is even
+			continue
+		}
+		for i := 0; i+n <= len(samples); i++ {
+			excess := math.Abs(excesses[i+n] - excesses[i])
+			if excess*excess*count > explained*pairs && excess*count >= pairs*step && mayCut(i) && mayCut(i+n) {
+				from, to, explained = i, i+n, excess*excess*count/pairs
 			}
 		}
 	}

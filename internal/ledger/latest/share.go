@@ -19,32 +19,30 @@ type Share struct {
 	Border readings
 }
 
-// NewShare takes the newest reading of every sensor that can be in the subregions of a query, which are one shard's. The places have no rates yet.
-func NewShare(plan *roster.Plan, q *query.Query, all []Reading) *Share {
-	sh, scale := new(Share), &plan.Scales[q.Kind]
-	first := q.Subregions[0]
-	grounds := make([]ground, q.Subregions[len(q.Subregions)-1]-first+1)
-	inner := readings(all[:0])
-	for _, r := range all {
-		asked := covers(plan, q, &r)
-		if q.Latest.ByPlace && asked {
-			grounds[int(r.Subregion)-first].add(&r, plan, scale)
+// NewShare takes the newest reading of every sensor that can be in the subregions of a query, which are one shard's. It overwrites
+// those, and the result may lie in their memory. The places have no rates yet.
+// kept returns where a subregion's results may be kept, or nil. It must return nil if the query has a filter.
+func NewShare(plan *roster.Plan, q *query.Query, all []Reading, kept func(subregion int) *Counted) *Share {
+	sh, scale := &Share{Places: make([]Place, 0, len(q.Subregions))}, &plan.Scales[q.Kind]
+	near := plan.Widen(roster.Span{First: q.Subregions[0], Last: q.Subregions[len(q.Subregions)-1]}, 2*plan.Reach)
+	d := dealings.Get().(*dealt)
+	defer dealings.Put(d)
+	d.deal(all, plan.Subregions())
+	inner, asked := readings(all[:0]), q.Subregions
+	for s := range near.All {
+		if len(asked) == 0 || s != asked[0] {
+			sh.Border = appendBorder(sh.Border, plan, d.heardIn(s))
+			continue
 		}
-		if spansShards(plan, plan.Territory(r.Sensor)) {
-			sh.Border = append(sh.Border, r)
-		} else if asked {
-			inner = append(inner, r)
+		l := localOf(plan, q, s, d.heardIn(s), kept(s))
+		sh.Places, sh.Border, asked = append(sh.Places, l.places...), append(sh.Border, l.border...), asked[1:]
+		if !q.Latest.ByPlace {
+			inner = append(inner, l.inner...)
 		}
 	}
-	for _, s := range q.Subregions {
-		sh.Places = divide(sh.Places, wholeOf(plan, q, s), grounds[s-first].samples(plan))
-	}
-	sh.count(inner, plan, scale)
-	switch top := q.Latest.Top; {
-	case q.Latest.ByPlace:
-	case top == 0:
+	if top := q.Latest.Top; top == 0 {
 		sh.Listed = inner
-	default:
+	} else {
 		sh.Listed = append(inner.highest(scale, Reporting, top), inner.highest(scale, Silent, top)...)
 	}
 	return sh
@@ -52,10 +50,16 @@ func NewShare(plan *roster.Plan, q *query.Query, all []Reading) *Share {
 
 // Contenders returns the subregions with a place that can be among the top of the whole levee. Rates are most of the work, and the others need none.
 func (sh *Share) Contenders(plan *roster.Plan, top int) map[int]bool {
-	subregions := map[int]bool{}
+	subregions := make(map[int]bool, len(sh.Places))
+	if top == 0 {
+		for i := range sh.Places {
+			subregions[sh.Places[i].Subregion] = true
+		}
+		return subregions
+	}
 	// Near another shard, a place's level is not known until the border's sensors have been counted.
 	settled := slices.DeleteFunc(slices.Clone(sh.Places), func(p Place) bool {
-		subregions[p.Subregion] = spansShards(plan, plan.Widen(plan.Around(p.Subregion), plan.Reach))
+		subregions[p.Subregion] = nearAnotherShard(plan, p.Subregion)
 		return subregions[p.Subregion]
 	})
 	for _, p := range worst(settled, top) {
@@ -68,20 +72,20 @@ func spansShards(plan *roster.Plan, span roster.Span) bool {
 	return plan.ShardOf(span.First) != plan.ShardOf(span.Last)
 }
 
-// count adds each sensor to the place of its subregion that is nearest to it.
-func (sh *Share) count(all readings, plan *roster.Plan, scale *roster.Scale) {
-	first := sh.Places[0].Subregion
-	lastOf := make([]int, sh.Places[len(sh.Places)-1].Subregion-first+1)
-	for i := range sh.Places {
-		lastOf[sh.Places[i].Subregion-first] = i
+// countInto adds each sensor to the place of its subregion that is nearest to it. The places are in order.
+func countInto(places []Place, all readings, plan *roster.Plan, scale *roster.Scale) {
+	first := places[0].Subregion
+	lastOf := make([]int, places[len(places)-1].Subregion-first+1)
+	for i := range places {
+		lastOf[places[i].Subregion-first] = i
 	}
 	for i := range all {
 		r := &all[i]
 		at := lastOf[int(r.Subregion)-first]
-		for at > 0 && sh.Places[at-1].Subregion == int(r.Subregion) && r.cell() < sh.Places[at].First {
+		for at > 0 && places[at-1].Subregion == int(r.Subregion) && r.cell() < places[at].First {
 			at--
 		}
-		sh.Places[at].count(r, plan, scale)
+		places[at].count(r, plan, scale)
 	}
 }
 

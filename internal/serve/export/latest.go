@@ -24,11 +24,15 @@ func latestJSON(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
 	p.text("{")
 	p.contents(struct {
 		*api.Latest
-		Gaps    *struct{} `json:"gaps,omitempty"`
-		Pending *struct{} `json:"pending,omitempty"`
-		Silent  *struct{} `json:"silent,omitempty"`
-		Sensors *struct{} `json:"sensors,omitempty"`
+		Subregions *struct{} `json:"subregions,omitempty"`
+		Places     *struct{} `json:"places,omitempty"`
+		Gaps       *struct{} `json:"gaps,omitempty"`
+		Pending    *struct{} `json:"pending,omitempty"`
+		Silent     *struct{} `json:"silent,omitempty"`
+		Sensors    *struct{} `json:"sensors,omitempty"`
 	}{Latest: l})
+	writeList(p, "subregions", l.Subregions, appendLatestPart)
+	writeList(p, "places", l.Places, p.appendLatestPlace)
 	writeList(p, "gaps", l.Gaps, p.appendGap)
 	writeList(p, "pending", l.Pending, p.appendPending)
 	writeList(p, "silent", l.Silent, p.appendLastReading)
@@ -45,6 +49,51 @@ func writeList[T any](p *pieces, name string, items []T, appendItem func([]byte,
 	}
 	p.endList()
 	p.text("]")
+}
+
+func appendLatestPart(buf []byte, p *api.LatestPart) []byte {
+	buf = appendInt(append(appendPartFields(buf, &p.Part), `,"gaps":`...), p.Gaps)
+	return append(appendCensus(buf, p.Census), '}')
+}
+
+func appendCensus(buf []byte, c api.Census) []byte {
+	buf = appendInt(append(buf, `,"census":{"reporting":`...), c.Reporting)
+	buf = appendInt(append(buf, `,"over":`...), c.Over)
+	buf = appendInt(append(buf, `,"silent":`...), c.Silent)
+	buf = appendInt(append(buf, `,"retired":`...), c.Retired)
+	buf = appendInt(append(buf, `,"revoked":`...), c.Revoked)
+	if c.Unlocated != 0 {
+		buf = appendInt(append(buf, `,"unlocated":`...), c.Unlocated)
+	}
+	return append(buf, '}')
+}
+
+func (o *objects) appendLatestPlace(buf []byte, p *api.Place) []byte {
+	buf = o.appendFloat(append(buf, `{"km":{"from":`...), &p.KM.From)
+	buf = o.appendFloat(append(buf, `,"to":`...), &p.KM.To)
+	buf = appendInt(append(buf, `},"subregion":`...), p.Subregion)
+	if len(p.Stretches) > 0 {
+		buf = append(buf, `,"stretches":[`...)
+		for _, name := range p.Stretches {
+			buf = append(appendString(buf, name), ',')
+		}
+		buf[len(buf)-1] = ']'
+	}
+	buf = appendCensus(appendString(append(buf, `,"label":`...), string(p.Label)), p.Census)
+	if p.PlaceUnknown {
+		buf = append(buf, `,"place_unknown":true`...)
+	}
+	buf = o.appendFloat(append(buf, `,"mean":`...), p.Mean)
+	buf = o.appendFloat(append(buf, `,"highest":`...), p.Highest)
+	buf = o.appendFloat(append(buf, `,"silent_mean":`...), p.SilentMean)
+	if p.SilentTime != 0 {
+		buf = append(o.appendTime(append(buf, `,"silent_time":"`...), p.SilentTime), '"')
+	}
+	if p.SilentBoil {
+		buf = append(buf, `,"silent_boil":true`...)
+	}
+	buf = appendString(append(buf, `,"direction":`...), string(p.Direction))
+	return append(o.appendRate(buf, p.Rate), '}')
 }
 
 func (o *objects) appendLastReading(buf []byte, r *api.LastReading) []byte {

@@ -71,7 +71,10 @@ func appendCounts(buf []byte, t api.Totals) []byte {
 	return appendInt(append(buf, `,"out_of_range":`...), t.OutOfRange)
 }
 
-func appendPart(buf []byte, p *api.Part) []byte {
+func appendPart(buf []byte, p *api.Part) []byte { return append(appendPartFields(buf, p), '}') }
+
+// appendPartFields leaves the object open.
+func appendPartFields(buf []byte, p *api.Part) []byte {
 	buf = appendInt(append(buf, `{"subregion":`...), p.Subregion)
 	buf = appendString(append(buf, `,"label":`...), string(p.Label))
 	buf = appendUnlessEmpty(buf, `,"reason":`, p.Reason)
@@ -80,7 +83,7 @@ func appendPart(buf []byte, p *api.Part) []byte {
 	if p.Started != 0 {
 		buf = append(p.Started.Append(append(buf, `,"started":"`...)), '"')
 	}
-	return append(buf, '}')
+	return buf
 }
 
 func (o *objects) appendGap(buf []byte, g *api.Gap) []byte {
@@ -174,6 +177,9 @@ func (o *objects) appendOptional(buf []byte, key string, x *float64) []byte {
 func (o *objects) appendFloat(buf []byte, x *float64) []byte {
 	if x == nil {
 		return append(buf, "null"...)
+	}
+	if math.Float64bits(*x) == 0 {
+		return append(buf, '0')
 	}
 	if size := math.Abs(*x); 1e-6 <= size && size < 1e21 { // which JSON writes with no exponent
 		return appendNumber(buf, *x)

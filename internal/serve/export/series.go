@@ -64,13 +64,18 @@ func (o *objects) appendStep(buf []byte, s *api.Step) []byte {
 	buf = appendInt(append(buf, `,"over":`...), s.Over)
 	buf = appendInt(append(buf, `,"missing":`...), s.Missing)
 	buf = appendInt(append(buf, `,"over_by_band":`...), s.OverByBand)
-	if r := s.Rate; r != nil {
-		buf = appendString(append(buf, `,"rate":{"direction":`...), string(r.Direction))
-		buf = o.appendFloat(append(buf, `,"per_minute":`...), &r.PerMinute)
-		buf = o.appendFloat(append(buf, `,"margin":`...), &r.Margin)
-		buf = o.appendTime(append(buf, `,"from":"`...), r.From)
-		buf = o.appendTime(append(buf, `","to":"`...), r.To)
-		buf = append(appendInt(append(buf, `","readings":`...), r.Readings), '}')
+	return append(o.appendRate(buf, s.Rate), '}')
+}
+
+// appendRate adds the field of that name, unless there is no rate.
+func (o *objects) appendRate(buf []byte, r *api.Rate) []byte {
+	if r == nil {
+		return buf
 	}
-	return append(buf, '}')
+	buf = appendString(append(buf, `,"rate":{"direction":`...), string(r.Direction))
+	buf = o.appendFloat(append(buf, `,"per_minute":`...), &r.PerMinute)
+	buf = o.appendFloat(append(buf, `,"margin":`...), &r.Margin)
+	buf = o.appendTime(append(buf, `,"from":"`...), r.From)
+	buf = o.appendTime(append(buf, `","to":"`...), r.To)
+	return append(appendInt(append(buf, `","readings":`...), r.Readings), '}')
 }

@@ -28,7 +28,7 @@ const (
 	partCost       = 2 * time.Microsecond
 	recentHourCost = 15 * time.Microsecond
 	oldHourCost    = 200 * time.Microsecond
-	latestCost     = 40 * time.Microsecond
+	latestCost     = 15 * time.Microsecond
 )
 
 // window returns how much of the query's window can hold readings, and how much of that is no longer in memory.

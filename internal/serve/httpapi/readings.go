@@ -211,7 +211,10 @@ func (s *Server) overview(c *call) error {
 		return err
 	}
 	query.Conclude(s.Plan, q.Query, a)
-	return c.writeJSON(s.announce(c, &q, a), summarise(a))
+	c.gzip.expectText()
+	return c.writePieces(s.announce(c, &q, a), "json", func(buf []byte, flush export.Flush) ([]byte, error) {
+		return export.OverviewJSON(buf, summarise(a), flush)
+	})
 }
 
 // summarise relies on entries being in order of subregion, as parts are.
