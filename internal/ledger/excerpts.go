@@ -285,7 +285,7 @@ func (t *partBuilder) makeExcerpt(first, last roster.Period, values roster.Range
 		e.Rows = slices.Clone(found)
 	}
 	if t.shelving.summed {
-		e.sumPeriods(l.plan, t.Kind)
+		l.sumPeriods(e, t.Kind)
 	}
 	return e
 }

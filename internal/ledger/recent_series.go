@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"example.com/levee/internal/ledger/rate"
 	"example.com/levee/internal/proto/roster"
 )
@@ -18,40 +20,58 @@ type summedPeriod struct {
 }
 
 // sumPeriods gives an excerpt its sums.
-func (e *blockExcerpt) sumPeriods(plan *roster.Plan, kind roster.Kind) {
+func (l *Ledger) sumPeriods(e *blockExcerpt, kind roster.Kind) {
 	e.sums = new([blockPeriods]summedPeriod)
 	for i, rs := range e.rows {
-		e.sums[i] = summedPeriod{totalsOf(rs, plan.Scales[kind].Normal), fitOf(rs, plan.PeriodStart(e.first+roster.Period(i)))}
+		period, sum := e.first+roster.Period(i), &e.sums[i]
+		if sum.totals = totalsOf(rs, l.plan.Scales[kind].Normal); l.onlySealed(e.Subregion, run{period, period}) {
+			sum.fit = fitTotals(l.plan, period, sum.totals) // as in fitPage
+		} else {
+			sum.fit = fitOf(rs, l.plan.PeriodStart(period))
+		}
 	}
 }
 
-// readSummed does what addPage would for some whole periods from the first on, for as long as they have sums. It returns the period after those.
-func (tt *trendBuilder) readSummed(periods run) (next roster.Period) {
+// readRecent is readChunk for as long as the periods have sums, which may be not at all.
+func (tt *trendBuilder) readRecent(periods run) (next roster.Period) {
 	t := &tt.tally
-	sealed := t.ledger.subregion(t.part.Subregion).Sealed
+	t.ledger.mu.RLock()
+	defer t.ledger.mu.RUnlock()
+	// A step that takes in a whole sealed interval needs only its summary.
+	longSteps, sealed := tt.stepping.Periods >= t.ledger.plan.IntervalPeriods(), t.ledger.subregion(t.part.Subregion).Sealed
 	for next = periods.First; next <= periods.Last && next < periods.First+chunkPeriods && t.mayBeShelved(next); {
 		some := inBlock(run{next, periods.Last})
-		if sealed.heardIn(some) { // whose rates rest on totals alone
+		if longSteps && sealed.heardIn(some) {
 			break
 		}
 		e := t.excerptOf(some)
 		if e == nil {
 			break
 		}
-		for ; next <= some.Last; next++ {
-			sum := &e.sums[next-e.first]
-			counted, settled := tt.recount(sum.totals)
-			if !settled {
-				counted = totalsOf(e.rows[next-e.first], tt.stepping.Normal)
-			}
-			tt.step(next).add(counted)
-			tt.addFit(next, sum.fit)
+		tt.addSummed(e, some)
+		next = some.Last + 1
+	}
+	tt.addUnheard(run{periods.First, next - 1})
+	return next
+}
+
+// addSummed does what addPage would for some periods of a block.
+func (tt *trendBuilder) addSummed(e *blockExcerpt, periods run) {
+	whole := tt.wholePeriods()
+	for period := periods.First; period <= periods.Last; period++ {
+		i := period - e.first
+		if period < whole.First || period > whole.Last {
+			tt.addPage(period, e.pages[i])
+			continue
 		}
-		for _, i := range e.noted {
-			if period := e.first + roster.Period(i); some.First <= period && period <= some.Last {
-				tt.addNotes(period, e.pages[i], e.rows[i])
-			}
+		counted, settled := tt.recount(e.sums[i].totals)
+		if !settled {
+			counted = totalsOf(e.rows[i], tt.stepping.Normal)
+		}
+		tt.step(period).add(counted)
+		tt.addFit(period, e.sums[i].fit)
+		if slices.Contains(e.noted, uint8(i)) {
+			tt.addNotes(period, e.pages[i], e.rows[i])
 		}
 	}
-	return next
 }

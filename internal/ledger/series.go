@@ -100,17 +100,15 @@ func (tt *trendBuilder) wholePeriods() run {
 
 // readChunk reads some of the periods from the first on, and returns the one after them.
 func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
+	if next = tt.readRecent(periods); next > periods.First {
+		return next
+	}
 	t := &tt.tally
 	whole := tt.wholePeriods()
 	tt.ahead.readAhead(periods.within(whole))
 	t.ledger.mu.RLock()
 	defer t.ledger.mu.RUnlock()
-	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
-	next = tt.readSealed(periods.First)
-	if next == periods.First && next >= whole.First {
-		next = tt.readSummed(periods.within(whole))
-	}
-	switch {
+	switch next = tt.readSealed(periods.First); {
 	case next > periods.First:
 	case next >= t.ledger.floor && (next < whole.First || next > whole.Last):
 		tt.addPage(next, t.ledger.readKind(tt.ahead.source, next))
@@ -118,7 +116,15 @@ func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 	default:
 		next = t.ledger.readPages(tt.ahead.source, periods, tt.addPage)
 	}
-	from, to := max(t.From, t.Deleted-1, t.ledger.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(next)-1)
+	tt.addUnheard(run{periods.First, next - 1})
+	return next
+}
+
+// addUnheard adds the silent and carried slots of some periods, whose pages have been read under the same hold of the lock.
+func (tt *trendBuilder) addUnheard(periods run) {
+	t := &tt.tally
+	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
+	from, to := max(t.From, t.Deleted-1, t.ledger.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(periods.Last+1)-1)
 	if from < to {
 		t.silent = t.ledger.silencesWhere(t.silent[:0], t.charge, t.part.Subregion, t.Kind, from, min(to, t.gapsUpTo()))
 		earlier := len(t.excused)
@@ -132,7 +138,6 @@ func (tt *trendBuilder) readChunk(periods run) (next roster.Period) {
 			tt.addSilence(silent)
 		}
 	}
-	return next
 }
 
 func (tt *trendBuilder) addSilence(s silence) {

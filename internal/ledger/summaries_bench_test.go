@@ -25,6 +25,8 @@ type reporting struct {
 	next    int
 	// lift is added to the readings of one length of each subregion.
 	lift roster.Value
+	// drowned sensors report no more.
+	drowned []roster.SensorID
 }
 
 func newReporting(tb testing.TB, subregions, sensors int, past time.Duration) *reporting {
@@ -48,7 +50,7 @@ func (s *reporting) pass(d time.Duration) {
 		if s.plan.TimeOf(slot) > s.now.Add(-500*time.Millisecond) {
 			break
 		}
-		if t := reports(s.plan, s.r, slot); s.r.IntN(2000) > 0 {
+		if t := reports(s.plan, s.r, slot); s.r.IntN(2000) > 0 && !slices.Contains(s.drowned, slot.Sensor) {
 			t.Value, t.X = roster.Value(880+60*s.r.NormFloat64()), uint8(slot.Sensor*37)
 			if t.X < 60 {
 				t.Value += s.lift

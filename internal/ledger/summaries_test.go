@@ -30,9 +30,17 @@ func (s *reporting) stir() {
 	case n < 90:
 		recent.Witnessed, recent.HasReading = []report.Claim{recent.Claim(s.plan)}, false
 		s.Enter([]Verified{recent})
-	case n < 95:
-		recent.Period += roster.Period(r.IntN(2))
+	case n < 93:
 		s.EnterCarried([]report.Digest{{Claim: recent.Claim(s.plan)}})
+	case n < 95:
+		s.drowned = append(s.drowned, recent.Sensor)
+	case n >= 190 && len(s.drowned) > 0: // its band gets out, or it is no longer owed
+		recent = reports(s.plan, r, roster.Slot{Sensor: s.drowned[r.IntN(len(s.drowned))], Period: recent.Period})
+		if n < 198 {
+			s.EnterCarried([]report.Digest{{Claim: recent.Claim(s.plan)}})
+		} else {
+			s.Obey(Order{Sensor: recent.Sensor, Verb: Retire, First: now})
+		}
 	case n < 97:
 		s.Obey(Order{Sensor: recent.Sensor, Verb: Retire, First: now})
 	case n < 98:
@@ -62,6 +70,14 @@ func difference(got, want any) string {
 	return fmt.Sprintf("got\n%.600s, not\n%.600s", a[max(0, same-300):], b[max(0, same-300):])
 }
 
+// likeReason returns other in place of a reason that means the same. Of several sensors that gave two versions, it may name any.
+func likeReason(reason, other string) string {
+	if strings.Contains(reason, "two versions") && strings.Contains(other, "two versions") {
+		return other
+	}
+	return reason
+}
+
 func TestSummariesChangeNoSeries(t *testing.T) {
 	rated := 0
 	for seed := range uint64(3) {
@@ -85,10 +101,8 @@ func TestSummariesChangeNoSeries(t *testing.T) {
 						paged.Steps[j].Rate = fresh.Subregions[i].Steps[j].Rate
 					}
 				}
-				for j := range paged.Steps { // of several sensors that gave two versions, a reason may name any
-					if reason := got.Subregions[i].Steps[j].Reason; strings.Contains(reason, "two versions") && strings.Contains(paged.Steps[j].Reason, "two versions") {
-						paged.Steps[j].Reason = reason
-					}
+				for j := range paged.Steps {
+					paged.Steps[j].Reason = likeReason(paged.Steps[j].Reason, got.Subregions[i].Steps[j].Reason)
 				}
 				if paged.Rate = fresh.Subregions[i].Rate; paged.Rate != nil {
 					rated++
@@ -144,6 +158,7 @@ func TestSummariesChangeNoOverview(t *testing.T) {
 				listed = append(listed, r)
 			}
 		}
+		whole.Subregions[0].Reason = likeReason(whole.Subregions[0].Reason, a.Subregions[0].Reason)
 		if got != want || !reflect.DeepEqual(a.Readings, listed) || !reflect.DeepEqual(a.Subregions, whole.Subregions) || !reflect.DeepEqual(a.Gaps, whole.Gaps) {
 			t.Fatalf("step %d: %+v and %+v, not %+v and %+v, for %+v", step, got, a.Subregions, want, whole.Subregions, q)
 		}
@@ -153,7 +168,9 @@ func TestSummariesChangeNoOverview(t *testing.T) {
 func TestSummariesChangeNoLatestReadingOrPlace(t *testing.T) {
 	divided := 0
 	for seed := range uint64(3) {
-		s := newReporting(t, 3, 60, 18*time.Minute)
+		s := newReporting(t, 3, 60, time.Minute)
+		s.drowned = []roster.SensorID{1, 3, 5, 7} // whose last readings will expire
+		s.pass(17 * time.Minute)
 		s.r, s.lift = rand.New(rand.NewPCG(seed, 4)), 500
 		for step := range 500 {
 			s.stir()
@@ -172,6 +189,9 @@ func TestSummariesChangeNoLatestReadingOrPlace(t *testing.T) {
 			alone := s.latest(q, wanted)
 			for i := range min(len(alone.Places), len(got.Places)) {
 				alone.Places[i].Rate, alone.Places[i].Direction = got.Places[i].Rate, got.Places[i].Direction
+			}
+			for i := range alone.Subregions {
+				alone.Subregions[i].Reason = likeReason(alone.Subregions[i].Reason, got.Subregions[i].Reason)
 			}
 			if !reflect.DeepEqual(got, alone) {
 				t.Fatalf("seed %d, step %d: %s", seed, step, difference(got, alone))

@@ -22,7 +22,6 @@ const (
 
 // Place is the cells First to Last of a subregion.
 type Place struct {
-	_           struct{} `cbor:",toarray"`
 	Subregion   int
 	First, Last uint8
 	Rate        *api.Rate
@@ -42,7 +41,6 @@ type Place struct {
 
 // tally sums up some values.
 type tally struct {
-	_          struct{} `cbor:",toarray"`
 	Count, Sum int64
 	Highest    roster.Value
 	Newest     roster.Time

@@ -11,7 +11,7 @@ import (
 // Share is what one shard has found.
 type Share struct {
 	// Places covers its subregions, in order. They have counted every sensor but those of the Border.
-	Places []Place
+	Places places
 	// Listed are those of the counted sensors that the reply may list.
 	Listed readings
 	// Border are the sensors that another shard follows too, wherever they are. Two shards may

@@ -18,7 +18,6 @@ const beyondScatter = 4 * leastStep
 
 // word is a sensor's newest reading, where that is alarming and speaks for no place.
 type word struct {
-	_      struct{} `cbor:",toarray"`
 	Taken  roster.Time
 	Value  roster.Value
 	Silent bool
