@@ -10,6 +10,9 @@ import (
 	"strings"
 )
 
+// FormContentType is that of a query that is sent by POST, since its list of sensors is too long for a URL.
+const FormContentType = "application/x-www-form-urlencoded"
+
 // SensorSet is a set of sensors, as inclusive ranges that ascend and do not
 // touch. Its text is as in "8101,8200-8210".
 type SensorSet [][2]int

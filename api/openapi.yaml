@@ -37,6 +37,15 @@ paths:
         "409": {$ref: "#/components/responses/Answer"}
         "503": {$ref: "#/components/responses/StrandedAnswer"}
         default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: readingsByForm
+      summary: The same as GET, with any of its parameters in a form
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses:
+        "200": {$ref: "#/components/responses/Answer"}
+        "409": {$ref: "#/components/responses/Answer"}
+        "503": {$ref: "#/components/responses/StrandedAnswer"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/readings/stream:
     parameters: [{$ref: "#/components/parameters/era"}]
     get:
@@ -59,6 +68,15 @@ paths:
         - $ref: "#/components/parameters/gaps"
         - {name: parts, in: query, description: "`all` has each label list every part, and the totals.", schema: {type: string, enum: [all]}}
         - {name: Last-Event-ID, in: header, description: "The `id` of the last label of an earlier stream, from any replica. What has been missed since comes under `late`, or is named in `missed`.", schema: {type: string, maxLength: 512}}
+      responses:
+        "200":
+          description: The events, each with one line of JSON as its data. A label also has an `id`.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: streamReadingsByForm
+      summary: The same as GET, with any of its parameters in a form
+      requestBody: {$ref: "#/components/requestBodies/Form"}
       responses:
         "200":
           description: The events, each with one line of JSON as its data. A label also has an `id`.
@@ -88,6 +106,15 @@ paths:
         "409": {$ref: "#/components/responses/Overview"}
         "503": {$ref: "#/components/responses/StrandedOverview"}
         default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: overviewByForm
+      summary: The same as GET, with any of its parameters in a form
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses:
+        "200": {$ref: "#/components/responses/Overview"}
+        "409": {$ref: "#/components/responses/Overview"}
+        "503": {$ref: "#/components/responses/StrandedOverview"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/series:
     parameters: [{$ref: "#/components/parameters/era"}]
     get:
@@ -104,6 +131,23 @@ paths:
         - {name: below, in: query, description: Count readings below this as `over`., schema: {type: number}}
         - {$ref: "#/components/parameters/sensors"}
         - {$ref: "#/components/parameters/km"}
+      responses:
+        "200":
+          description: The series.
+          headers:
+            Levee-Label: {$ref: "#/components/headers/Label"}
+            Levee-Watermark: {$ref: "#/components/headers/Watermark"}
+            Levee-Degraded: {$ref: "#/components/headers/Degraded"}
+            Levee-Doubts: {$ref: "#/components/headers/Doubts"}
+            Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
+            Levee-Load: {$ref: "#/components/headers/Load"}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Series"}}}
+        "503": {$ref: "#/components/responses/StrandedSeries"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: seriesByForm
+      summary: The same as GET, with any of its parameters in a form
+      requestBody: {$ref: "#/components/requestBodies/Form"}
       responses:
         "200":
           description: The series.
@@ -143,6 +187,15 @@ paths:
         "409": {$ref: "#/components/responses/Latest"}
         "503": {$ref: "#/components/responses/StrandedLatest"}
         default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: latestByForm
+      summary: The same as GET, with any of its parameters in a form
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses:
+        "200": {$ref: "#/components/responses/Latest"}
+        "409": {$ref: "#/components/responses/Latest"}
+        "503": {$ref: "#/components/responses/StrandedLatest"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/proof:
     parameters: [{$ref: "#/components/parameters/era"}]
     get:
@@ -162,6 +215,15 @@ paths:
         - $ref: "#/components/parameters/km"
         - $ref: "#/components/parameters/gaps"
         - $ref: "#/components/parameters/require"
+      responses:
+        "200": {$ref: "#/components/responses/Proof"}
+        "409": {$ref: "#/components/responses/Proof"}
+        "503": {$ref: "#/components/responses/StrandedProof"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: proofByForm
+      summary: The same as GET, with any of its parameters in a form
+      requestBody: {$ref: "#/components/requestBodies/Form"}
       responses:
         "200": {$ref: "#/components/responses/Proof"}
         "409": {$ref: "#/components/responses/Proof"}
@@ -681,6 +743,11 @@ components:
       description: "Why a reply is degraded, as a sum: 1 if no other server has confirmed the process's clock, 2 if that is wrong, 4 if the list may lack records, 8 if it lacks a shard that another replica may reach, 16 if the process is cut off, 32 if no storage node and no replica answers it, 64 if it hears no other process at all. An answer has only 8 and up, and 16 in place of 8 if it lacks the process's own shard too. Of two degraded replies, keep the one with the lower number. From 8 to 15, ask only the replicas of the same shard."
       schema: {type: integer}
   requestBodies:
+    Form:
+      description: For a list of sensors that is too long for a URL. It may have 2 MiB. A viewer may send it, and it changes nothing.
+      content:
+        application/x-www-form-urlencoded:
+          schema: {type: object, properties: {sensors: {type: string}}, additionalProperties: {type: string}}
     AlarmNote:
       content:
         application/json:

@@ -364,9 +364,17 @@ func final(err error) bool {
 }
 
 func (c *Client) send(ctx context.Context, base string, r request) (*http.Response, error) {
-	req, err := http.NewRequestWithContext(ctx, r.method, base+r.path, bytes.NewReader(r.body))
+	method, body := r.method, r.body
+	path, form := moveSensorsToForm(r.path)
+	if form != "" {
+		method, body = http.MethodPost, []byte(form)
+	}
+	req, err := http.NewRequestWithContext(ctx, method, base+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
+	}
+	if form != "" {
+		req.Header.Set("Content-Type", api.FormContentType)
 	}
 	shown := c.credentials.get()
 	req.Header.Set("Authorization", "Bearer "+shown.token)

@@ -25,8 +25,8 @@ const (
 	// A shard answers up to mostBatched queries one after another, each of which is expected to cost it no more than mostBatchedCost.
 	mostBatched     = 32
 	mostBatchedCost = 4 * time.Millisecond
-	// mostBatchedMarks is the bytes in which a stream's round may name the rows that it holds. A flood's take more.
-	mostBatchedMarks = 8 << 10
+	// A query may take mostBatchedBytes to name its sensors, at about rangeBytes for each range of them, and the rows that its stream holds.
+	mostBatchedBytes, rangeBytes = 8 << 10, 16
 	// Queries are taken for one only if their clocks were read within sameMoment, so a wrong clock dates no other's query.
 	sameMoment = 250 * time.Millisecond
 	// aloneFor is how long a query that a shard has sent back goes alone, so that a stream does not ask twice each time.
@@ -100,7 +100,7 @@ func newRider(b batched) rider {
 
 // mayBatch reports whether a query of some cost is quick work for each of its shards, and is short to send.
 func (s *Server) mayBatch(q *query.Query, cost time.Duration) bool {
-	return len(q.Held) <= mostBatchedMarks && cost*time.Duration(min(s.Plan.ShardSize, len(q.Subregions))) <= mostBatchedCost*time.Duration(len(q.Subregions))
+	return len(q.Held)+rangeBytes*len(q.Filter.Sensors) <= mostBatchedBytes && cost*time.Duration(min(s.Plan.ShardSize, len(q.Subregions))) <= mostBatchedCost*time.Duration(len(q.Subregions))
 }
 
 // mostWait returns how long work for some subregions' shards may wait for company.

@@ -20,18 +20,26 @@ const (
 // readJSON decodes a body of at most limit bytes. An empty one leaves v as it is.
 func (c *call) readJSON(limit int64, v any) error { return c.readJSONWithin(writePatience, limit, v) }
 
-func (c *call) readJSONWithin(patience time.Duration, limit int64, v any) error {
+func (c *call) readBody(patience time.Duration, limit int64) ([]byte, error) {
 	reader := &bodyReader{call: c, from: http.MaxBytesReader(c.ResponseWriter, c.Body, limit), deadlines: http.NewResponseController(c.ResponseWriter), end: time.Now().Add(patience)}
 	body, err := io.ReadAll(reader)
 	switch tooBig := new(http.MaxBytesError); {
 	case reader.refusal != nil:
-		return reader.refusal
+		return nil, reader.refusal
 	case errors.As(err, &tooBig):
-		return problem(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes", limit)
+		return nil, problem(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes", limit)
 	case err != nil:
-		return cmp.Or[error](c.Context().Err(), problem(http.StatusBadRequest, "cannot read the body: %v", err))
+		return nil, cmp.Or[error](c.Context().Err(), problem(http.StatusBadRequest, "cannot read the body: %v", err))
 	}
 	_ = reader.deadlines.SetReadDeadline(time.Time{})
+	return body, nil
+}
+
+func (c *call) readJSONWithin(patience time.Duration, limit int64, v any) error {
+	body, err := c.readBody(patience, limit)
+	if err != nil {
+		return err
+	}
 	if b, ok := v.(*batch); ok {
 		return b.read(body)
 	}

@@ -20,7 +20,7 @@ const (
 
 // holdMemory charges for what the feed keeps. A new feed is refused as soon as memory is short, so that one which stands need not end.
 func (f *feed) holdMemory() error {
-	bytes := leastFeedBytes + footprint(f.events.Head()) + room(f.events.Sheets()) + newsBytes*int64(f.events.Unconfirmed())
+	bytes := leastFeedBytes + 2*room(f.query.Sensors) + footprint(f.events.Head()) + room(f.events.Sheets()) + newsBytes*int64(f.events.Unconfirmed())
 	if !f.labelled {
 		if f.feeds.borrowed.full() && !f.feeds.server.ownsAll(f.resolved.Subregions) {
 			return admit.ErrFull

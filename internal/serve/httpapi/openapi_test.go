@@ -102,6 +102,9 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 		}
 	}
 	delete(unseen, "GET /v1/readings/stream") // it has no end, so a test of its own validates its events
+	for _, path := range formPaths {
+		delete(unseen, "POST "+path) // TestAQueryMayComeAsAForm holds it to the GET
+	}
 	if len(unseen) > 0 {
 		t.Errorf("described but never served: %v", unseen)
 	}

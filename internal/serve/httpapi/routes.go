@@ -213,9 +213,9 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 		}
 	}
 	switch {
-	case r.method != "" && c.Method != r.method && (c.Method != http.MethodHead || r.method != http.MethodGet):
-		c.header().Set("Allow", r.method)
-		return problem(http.StatusMethodNotAllowed, "%s takes %s, not %s", c.URL.Path, r.method, c.Method)
+	case !r.allows(c.Method):
+		c.header().Set("Allow", strings.Join(r.methods(), ", "))
+		return problem(http.StatusMethodNotAllowed, "%s takes %s, not %s", c.URL.Path, strings.Join(r.methods(), " or "), c.Method)
 	case c.root && strings.HasPrefix(r.path, "/v1/revisions"):
 		return s.serveAside(r, c) // so the root can always replace a token that is lost or stolen
 	case c.role == anyone && r.needs > anyone:
@@ -249,6 +249,9 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 		return err
 	}
 	defer c.leave()
+	if err := c.takeForm(); err != nil {
+		return err
+	}
 	if !strings.HasSuffix(r.path, "/stream") { // its readers share the text of its events
 		c.gzip = s.compressorFor(c)
 	}

@@ -215,7 +215,8 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 		// net/http reads a body that the handler ignores, and only ReadTimeout bounds that.
 		Handler: s, ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		// Room for a whole frame is taken as soon as its length has been read, so frames have the least size that HTTP/2 allows.
-		HTTP2:     &http.HTTP2Config{WriteByteTimeout: writePatience, MaxReadFrameSize: 16 << 10},
+		// A request beyond MaxConcurrentStreams waits in its client without end, so that is more than the gates let any client have.
+		HTTP2:     &http.HTTP2Config{WriteByteTimeout: writePatience, MaxReadFrameSize: 16 << 10, MaxConcurrentStreams: s.sockets.MostStreams() + s.Limits.Seats},
 		ConnState: s.sockets.Track, ConnContext: withConnection, DisableGeneralOptionsHandler: true,
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}

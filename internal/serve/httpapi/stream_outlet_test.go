@@ -45,7 +45,7 @@ func TestStreamsAndQueriesShareOneConnectionOverTLS(t *testing.T) {
 		return resp.Body
 	}
 	var streams []io.ReadCloser
-	for range 7 {
+	for range 260 { // net/http allows 250 unless it is told otherwise
 		streams = append(streams, get("/v1/readings/stream"))
 	}
 	if answer := must(io.ReadAll(get("/v1/readings"))); !strings.Contains(string(answer), `"readings":[{`) || dials.Load() != 1 {
