@@ -21,7 +21,6 @@ var layers = []string{
 var upward = map[string][]string{
 	"ledger/kept":  {"alarm"},
 	"ledger/proof": {"serve/export"},
-	"alarm/watch":  {"shard/clock", "shard/detect", "shard/view"},
 }
 
 func layerOf(path string) int {

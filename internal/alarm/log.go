@@ -169,6 +169,16 @@ func (l *Log) Standing(kind api.AlarmKind, cause string) *Episode {
 	return nil
 }
 
+// OpenOutage returns the open episode of a subregion's node, or else of a cut from it, or nil.
+func (l *Log) OpenOutage() *Episode {
+	for _, kind := range []api.AlarmKind{api.NodeDown, Isolation} {
+		if e := l.Latest(kind); e != nil && e.Open() {
+			return e
+		}
+	}
+	return nil
+}
+
 // Raise takes a finding, as often as it is made. It is recorded when it is new
 // or has grown or shrunk markedly, and ever more rarely when only its words have changed.
 func (l *Log) Raise(now roster.Time, f Finding) *Event {

@@ -3,6 +3,7 @@ package alarm
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -141,4 +142,15 @@ func (e *Episode) lastCluster() string {
 		}
 	}
 	return ""
+}
+
+// LastHeardAt returns the length of levee in which some sensors were last heard.
+func LastHeardAt(sensors []api.Sensor) (km api.KMRange) {
+	for _, s := range sensors {
+		if s.LastHeard != nil {
+			at := math.Round(s.X) / 1000
+			km = km.Join(api.KMRange{From: at, To: at})
+		}
+	}
+	return km
 }

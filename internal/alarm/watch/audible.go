@@ -7,10 +7,10 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
-	"example.com/levee/internal/shard/view"
 )
 
 // A missed slot says something about a sensor only if this process would have
@@ -99,22 +99,22 @@ func listens(r availability.Reason) bool {
 
 // audible reports whether a followed subregion is, as of the latest replies. Those say nothing of
 // later slots, and an overloaded process may wait for the next for longer than two short periods.
-func (w *Watcher) audible(sub *view.Subregion) bool {
-	return listens(w.host.Condition(sub)) && !w.loopsUnaided(sub) && !sub.Holders[0].SilentFor(w.clock.Steady(), w.replyLasts())
+func (w *Watcher) audible(sub *watched.Subregion) bool {
+	return listens(w.host.Condition(sub.Index)) && !w.loopsUnaided(sub) && !sub.Holders[0].SilentFor(w.clock.Steady(), w.replyLasts())
 }
 
 // loopsUnaided reports whether a subregion's node keeps restarting while a neighbour does too, is down, or has no room for its reports. Otherwise it
 // stays audible: its neighbours log what it does not, and a captured one could otherwise mute a silence.
-func (w *Watcher) loopsUnaided(sub *view.Subregion) bool {
-	loops := func(node view.Node) bool { return node.KeepsRestarting(w.clock.Steady()) }
+func (w *Watcher) loopsUnaided(sub *watched.Subregion) bool {
+	loops := func(node watched.Holder) bool { return node.KeepsRestarting(w.clock.Steady()) }
 	return loops(sub.Primary()) &&
-		(detourLoad(w.density(), sub.Index) > patientLoad || slices.ContainsFunc(sub.Holders[1:], func(h view.Holder) bool { return h.Node().Down() || loops(h.Node()) }))
+		(detourLoad(w.density(), sub.Index) > patientLoad || slices.ContainsFunc(sub.Holders[1:], func(h watched.Holder) bool { return h.Down() || loops(h) }))
 }
 
 func (w *Watcher) replyLasts() time.Duration { return max(steady.Lapse, w.plan.Lag) }
 
 // neighboursListen asks for all of them, since each is too far for half of a subregion's sensors.
-func (w *Watcher) neighboursListen(sub *view.Subregion) bool {
+func (w *Watcher) neighboursListen(sub *watched.Subregion) bool {
 	for s := range w.plan.Widen(roster.Span{First: sub.Index, Last: sub.Index}, 1).All {
 		if s != sub.Index && w.layout.Followed.Contains(s) && !w.audible(w.layout.Subregion(s)) {
 			return false
@@ -124,9 +124,10 @@ func (w *Watcher) neighboursListen(sub *view.Subregion) bool {
 }
 
 // WatchAudible must be called once a heartbeat for each followed subregion.
-func (w *Watcher) WatchAudible(sub *view.Subregion) {
-	now, e := w.clock.Now(), &w.states.Of(sub).audibility
-	condition, loops := w.host.Condition(sub), w.loopsUnaided(sub)
+func (w *Watcher) WatchAudible(s int) {
+	sub := w.layout.Subregion(s)
+	now, e := w.clock.Now(), &w.states.of(sub).audibility
+	condition, loops := w.host.Condition(sub.Index), w.loopsUnaided(sub)
 	if !listens(condition) && condition != availability.LogUnread || loops {
 		e.deaf = now
 	}
@@ -137,7 +138,7 @@ func (w *Watcher) WatchAudible(sub *view.Subregion) {
 	heldUp := max(w.plan.Period, steady.Lapse) // a period can be as short as the time between two looks
 	switch {
 	// Sensors resend for longer than downAfter, and a log that is soon read has lost nothing. While this process was held up, anything may have happened.
-	case e.outFor(now, view.DownAfter) && e.deaf >= e.since, e.outFor(now, stuckAfter), e.looked == 0, now.Sub(e.looked) > heldUp:
+	case e.outFor(now, watched.DownAfter) && e.deaf >= e.since, e.outFor(now, stuckAfter), e.looked == 0, now.Sub(e.looked) > heldUp:
 		e.regained = now
 	case w.clock.Date().Sub(e.lookedOn) > heldUp: // the date had gone back by mistake, and regained with it
 		e.regained = now
@@ -153,11 +154,11 @@ func (w *Watcher) WatchAudible(sub *view.Subregion) {
 
 // strained reports whether a followed subregion's sensors may be resending what an outage held
 // up. Their backlog takes about as long to drain as it took to fill, or three times that after an overloaded detour.
-func (w *Watcher) strained(sub *view.Subregion) bool { return w.clock.Date() < w.strainedUntil(sub) }
+func (w *Watcher) strained(sub *watched.Subregion) bool { return w.clock.Date() < w.strainedUntil(sub) }
 
 // strainedUntil returns when that ends, or 0 if it has had no outage.
-func (w *Watcher) strainedUntil(sub *view.Subregion) (until roster.Time) {
-	if w.states.Of(sub).health.outFor(w.clock.Now(), view.DownAfter) {
+func (w *Watcher) strainedUntil(sub *watched.Subregion) (until roster.Time) {
+	if w.states.of(sub).health.outFor(w.clock.Now(), watched.DownAfter) {
 		return roster.Never
 	}
 	for _, e := range sub.Alarms.OfKind(api.NodeDown) {
@@ -174,8 +175,8 @@ func (w *Watcher) strainedUntil(sub *view.Subregion) (until roster.Time) {
 }
 
 // undisturbedSince returns since when no outage of a subregion's node can have held up the readings taken. That is never, unless the node is well.
-func (w *Watcher) undisturbedSince(sub *view.Subregion) roster.Time {
-	if !w.sees(sub) || w.host.Condition(sub) != availability.Available {
+func (w *Watcher) undisturbedSince(sub *watched.Subregion) roster.Time {
+	if !w.sees(sub) || w.host.Condition(sub.Index) != availability.Available {
 		return roster.Never
 	}
 	return w.strainedUntil(sub)
@@ -219,12 +220,12 @@ func (w *Watcher) hearing(s int) *hearing {
 	h := &hearing{plan: w.plan, now: w.clock.Date(), around: w.plan.LogsOf(roster.Span{First: s, Last: s})}
 	for other := range h.around.All {
 		sub := w.layout.Subregion(other)
-		regained := w.states.Of(sub).audibility.regained
+		regained := w.states.of(sub).audibility.regained
 		if !w.audible(sub) {
 			regained = h.now
 		}
 		h.regained, h.strained = append(h.regained, regained), append(h.strained, w.strained(sub))
-		h.audibilities = append(h.audibilities, &w.states.Of(sub).audibility)
+		h.audibilities = append(h.audibilities, &w.states.of(sub).audibility)
 	}
 	return h
 }

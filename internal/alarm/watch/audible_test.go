@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/shard/view"
 )
 
 // setBack is a clock that is taken to be fast.
 type setBack struct {
-	view.Clock
+	watched.Clock
 	by time.Duration
 }
 
@@ -25,7 +25,7 @@ func TestADateThatGoesBackAsAnOutageEndsLeavesThatEndWhereItWas(t *testing.T) {
 		r.condition, clock.by = condition, back
 		for range seconds {
 			r.After(time.Second)
-			r.watcher.WatchAudible(r.Sub)
+			r.watcher.WatchAudible(r.Sub.Index)
 		}
 	}
 	watch(600, availability.Restarted, 0)
@@ -33,7 +33,7 @@ func TestADateThatGoesBackAsAnOutageEndsLeavesThatEndWhereItWas(t *testing.T) {
 	watch(60, availability.Available, 0)
 	watch(3, availability.Available, 8*time.Minute)
 	watch(1, availability.Available, 0)
-	if regained := r.watcher.states.Of(r.Sub).audibility.regained; regained < ended {
+	if regained := r.watcher.states.of(r.watcher.layout.Subregion(2)).audibility.regained; regained < ended {
 		t.Errorf("its sensors count as audible from %v before the outage's end", ended.Sub(regained))
 	}
 }

@@ -6,9 +6,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/shard/clock"
-	"example.com/levee/internal/shard/view"
 )
 
 // WatchClock must be called once a heartbeat.
@@ -17,21 +16,22 @@ func (w *Watcher) WatchClock() {
 		return
 	}
 	sub, process := w.layout.Keeper(), message.Addr{Role: message.Control, Index: w.index}.String()
-	switch verdict := w.clock.Verdict(); {
-	case verdict == clock.InStep:
+	switch fault := w.clock.Fault(); {
+	case w.clock.InStep():
 		w.office.End(sub, api.Clock, process)
-	case verdict.Wrong():
+	case fault != "":
 		w.office.Raise(sub, alarm.Finding{Kind: api.Clock, Cause: process, Process: process, Reason: fmt.Sprintf(
-			"Control %d answers no queries until its clock is put right: %s.", w.index, verdict.Describe(w.clock.Offset()))})
+			"Control %d answers no queries until its clock is put right: %s.", w.index, fault)})
 	}
 }
 
 // WatchDates brings back the records that fast clocks have dated ahead. Most of storage must
 // vouch for this clock, and some subregion's sensors must have reported lately by it. This one's must not have for any later time.
-func (w *Watcher) WatchDates(sub *view.Subregion) {
+func (w *Watcher) WatchDates(s int) {
+	sub := w.layout.Subregion(s)
 	now := w.clock.Date()
 	if ev := sub.Alarms.Redating(now); ev != nil && w.clock.Seconded() && w.clock.MayOutdate(ev.Ahead[len(ev.Ahead)-1]) {
-		lately := func(other *view.Subregion) bool {
+		lately := func(other *watched.Subregion) bool {
 			age := now.Sub(w.ledger.ReportedIn(other.Index))
 			return age >= 0 && age <= w.plan.Period+w.plan.Lag
 		}

@@ -9,10 +9,10 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/alarm/danger"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/ledger/observed"
 	"example.com/levee/internal/ledger/rate"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/shard/view"
 )
 
 const (
@@ -26,11 +26,11 @@ const (
 	// turnEvery, unless the subregion's mean has moved by turnAfterMove, in kPa or percent.
 	turnEvery, turnAfterMove = 30 * time.Second, 3
 	// shortestSilence keeps a silent slot from passing between two looks.
-	shortestSilence = 3 * view.Heartbeat
+	shortestSilence = 3 * watched.Heartbeat
 	// A long window is read whole less often, unless it holds no more readings than this.
 	readEachBeat = 400
 	// dueEvery is how many heartbeats apart a rule that has an alarm is tried for what that leaves uncovered.
-	dueEvery = int(danger.Step / view.Heartbeat)
+	dueEvery = int(danger.Step / watched.Heartbeat)
 )
 
 type calm struct{ since, raised roster.Time }
@@ -43,13 +43,13 @@ func (j *dangerJudge) judgePresent(p present) {
 	for _, st := range j.standing(s) {
 		all = append(all, st.rule)
 	}
-	l := j.begin(p.evaluation, j.tallies, view.WatermarkAt(j.plan, min(p.present, cmp.Or(p.other, p.present))), all)
+	l := j.begin(p.evaluation, j.tallies, j.plan.WatermarkAt(min(p.present, cmp.Or(p.other, p.present))), all)
 	l.due = p.turns.include(dueEvery, s/10) // the subregions of one beat take different seconds
 	if j.openDanger(s) == nil {
 		clear(j.briefOf(s).calmSince)
 	}
 	for _, r := range gravestFirst(inForce) {
-		every := max(1, min(int(r.Step()/view.Heartbeat), int(danger.Usual(j.plan, s, r.Measures, r.Window()))/readEachBeat))
+		every := max(1, min(int(r.Step()/watched.Heartbeat), int(danger.Usual(j.plan, s, r.Measures, r.Window()))/readEachBeat))
 		if every == 1 {
 			j.judge(j.where(l, r), r)
 		} else if long := l; j.longWindowDue(l, r, p.turns, every) {
@@ -159,18 +159,18 @@ func (j *dangerJudge) silentFor(l evaluation, r *danger.Rule) int {
 	if !l.clear {
 		return 0
 	}
-	watermark := view.WatermarkAt(j.plan, l.present)
+	watermark := j.plan.WatermarkAt(l.present)
 	return l.seen.silent(r.Measures, alarm.Span{From: watermark.Add(-max(r.Window(), shortestSilence)), To: watermark})
 }
 
 func (j *dangerJudge) ceased(l evaluation, r *danger.Rule, where api.KMRange, silent int) bool {
-	return r.Ceased(l.seen.read(l.subregion, r, r.Window(), view.WatermarkAt(j.plan, l.present)), silent) && j.watched(l, r, where) && !j.mayCross(l, r, where, silent)
+	return r.Ceased(l.seen.read(l.subregion, r, r.Window(), j.plan.WatermarkAt(l.present)), silent) && j.watched(l, r, where) && !j.mayCross(l, r, where, silent)
 }
 
 // metSinceWatermark reports whether a rule has been met in a window that ends after the watermark. A calm at the watermark is then one from
 // before the danger, and the slots that have been silent since do not count yet.
 func (j *dangerJudge) metSinceWatermark(l evaluation, st stand) bool {
-	r, since := st.rule, alarm.Span{From: view.WatermarkAt(j.plan, l.present), To: l.present}
+	r, since := st.rule, alarm.Span{From: j.plan.WatermarkAt(l.present), To: l.present}
 	// A window can meet a share only until its calm readings have arrived, so the records count too.
 	if slices.ContainsFunc(st.open.Events, func(ev *alarm.Event) bool {
 		return ev.Step == alarm.Raise && ev.Cause == st.last.Cause && since.Has(ev.Judged()) && ev.Measure != nil && !ev.Measure.Unmet
@@ -184,7 +184,7 @@ func (j *dangerJudge) metSinceWatermark(l evaluation, st stand) bool {
 
 // mayCross reports whether what is unknown could meet a rule across a border that a place is near.
 func (j *dangerJudge) mayCross(l evaluation, r *danger.Rule, where api.KMRange, silent int) bool {
-	end := view.WatermarkAt(j.plan, l.present)
+	end := j.plan.WatermarkAt(l.present)
 	return r.Within > 0 && slices.ContainsFunc([]int{-1, +1}, func(side int) bool {
 		s := l.subregion
 		border := float64(s+max(0, side)) * j.plan.Length / 1000
@@ -200,7 +200,7 @@ func (j *dangerJudge) mayCross(l evaluation, r *danger.Rule, where api.KMRange, 
 // nothing, so without them a flooded subregion would look calm.
 func (j *dangerJudge) watched(l evaluation, r *danger.Rule, where api.KMRange) bool {
 	window := max(r.Window(), j.plan.Period)
-	heard := l.seen.read(l.subregion, r, window, view.WatermarkAt(j.plan, l.present))
+	heard := l.seen.read(l.subregion, r, window, j.plan.WatermarkAt(l.present))
 	usual := observed.UsualOf(j.plan, j.census.in(l.subregion, l.present).Usual[r.Measures], window)
 	near := api.KMRange{From: where.From - j.plan.Range/1000, To: where.To + j.plan.Range/1000}
 	return float64(len(heard)) >= usual/3 &&

@@ -81,7 +81,7 @@ func (v *levee) measure(slot roster.Slot) {
 func (v *levee) judge(clock func() time.Duration) (locked, aside time.Duration) {
 	began := clock()
 	for _, sub := range v.Layout.OwnedSubregions() {
-		v.watcher.WatchDanger(sub, v.turn)
+		v.watcher.WatchDanger(sub.Index, v.turn)
 	}
 	for work, more := v.watcher.JudgeDanger(); work != nil || more; work, more = v.watcher.JudgeDanger() {
 		if from := clock(); work != nil {

@@ -102,7 +102,7 @@ func (w *Watcher) briefJudge() {
 		for near := range w.plan.Widen(roster.Span{First: s, Last: s}, 1+w.plan.Reach).All {
 			if j.followed.Contains(near) {
 				sub, b := w.layout.Subregion(near), j.briefOf(near)
-				b.undisturbedSince, b.dead = w.undisturbedSince(sub), append(b.dead[:0], w.states.Of(sub).silence.dead...)
+				b.undisturbedSince, b.dead = w.undisturbedSince(sub), append(b.dead[:0], w.states.of(sub).silence.dead...)
 			}
 		}
 	}

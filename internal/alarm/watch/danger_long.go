@@ -5,7 +5,6 @@ import (
 
 	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/shard/view"
 )
 
 // To read an hour's window every second would cost more than all else. Between its turns, a rule with such
@@ -37,7 +36,7 @@ func (j *dangerJudge) longWindowDue(l evaluation, r *danger.Rule, turns turns, e
 			return false
 		}
 	}
-	since := view.WatermarkAt(j.plan, l.present)
+	since := j.plan.WatermarkAt(l.present)
 	state.margins = slices.DeleteFunc(state.margins, isOwn)
 	state.margins = append(state.margins, margin{r, r.Lacks(l.seen.read(s, r, r.Window(), l.present)), len(beyondSince(since)), since})
 	return true

@@ -18,7 +18,7 @@ func TestARuleWithALongWindowAlarmsInTheSecondThatItIsMet(t *testing.T) {
 		})
 		turn := 28 // that is subregion 2's, and its next is 30 s later
 		for _, id := range r.Plan.Members(2) {
-			r.watcher.WatchDanger(r.Sub, turn)
+			r.watcher.WatchDanger(r.Sub.Index, turn)
 			if parttest.Finish(r.watcher.JudgeDanger); turn == 28+rule.Count {
 				break
 			}
@@ -48,7 +48,7 @@ func TestALongWindowIsReadWholeOnlyInItsTurnThoughSensorsAreRetired(t *testing.T
 	const every = 30
 	for turn, j := 28, r.briefed(); turn < 100; turn++ {
 		r.After(time.Second)
-		l, _ := r.watcher.evaluate(r.Sub)
+		l, _ := r.watcher.evaluate(r.watcher.layout.Subregion(2))
 		l = j.begin(r.watcher.danger.complete(l), j.tallies, 0, nil)
 		if due := j.longWindowDue(l, j.census.rulesIn(j.rules.current(), 2, l.present)[0], turns{turn, turn}, every); due != (turn%every == 28) {
 			t.Fatalf("in turn %d, due is %v", turn, due)

@@ -29,7 +29,7 @@ func TestBacklogsShareABudgetAndNoneStarves(t *testing.T) {
 		for range 2 {
 			r.After(recordsSoonest)
 			for _, sub := range r.Layout.OwnedSubregions() {
-				r.watcher.WatchDanger(sub, 0)
+				r.watcher.WatchDanger(sub.Index, 0)
 			}
 		}
 		for range 10 {
@@ -56,7 +56,7 @@ func (r *rig) tryLate(value roster.Value) {
 	r.logReadings(10, value, 21)
 	for range 2 {
 		r.After(recordsSoonest)
-		r.watcher.WatchDanger(r.Sub, 0)
+		r.watcher.WatchDanger(r.Sub.Index, 0)
 	}
 	for r.listed(ledger.Arrived, 2, 10, 10) {
 		aside, _ := r.watcher.JudgeDanger()
@@ -67,7 +67,7 @@ func (r *rig) tryLate(value roster.Value) {
 func TestALookThatARestartBreaksOffIsTakenAgain(t *testing.T) {
 	r := newFloodRig(t)
 	r.tryLate(1000)
-	r.watcher.WatchDanger(r.Sub, 0)
+	r.watcher.WatchDanger(r.Sub.Index, 0)
 	if r.stopAndStart(); len(r.Records()) > 0 || len(r.lookFor(10*time.Second)) != 1 {
 		t.Errorf("it has filed %+v", r.Records())
 	}
@@ -116,7 +116,7 @@ func TestWhatALookDoesWithoutTheLockLeavesTheCensusAlone(t *testing.T) {
 	r.logReadings(10, 1000, 21)
 	for range 2 {
 		r.After(recordsSoonest)
-		r.watcher.WatchDanger(r.Sub, 0)
+		r.watcher.WatchDanger(r.Sub.Index, 0)
 	}
 	for r.listed(ledger.Arrived, 2, 10, 10) {
 		aside, _ := r.watcher.JudgeDanger()

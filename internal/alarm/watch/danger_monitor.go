@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
-	"example.com/levee/internal/shard/clock"
-	"example.com/levee/internal/shard/view"
 )
 
 // Judging goes in rounds. Under the process's lock, the monitor chooses what is to be judged, and briefs the judge. The judge works
@@ -98,21 +97,22 @@ func (t turns) include(every, offset int) bool { return (t.last+offset)%every <=
 
 // WatchDanger has a subregion judged, for the turn-th time. JudgeDanger does that, and must be run next.
 // It holds back only for a moment after a start. What arrives meanwhile is judged afterwards.
-func (w *Watcher) WatchDanger(sub *view.Subregion, turn int) {
+func (w *Watcher) WatchDanger(s int, turn int) {
+	sub := w.layout.Subregion(s)
 	if l, judges := w.evaluate(sub); judges {
 		w.danger.watch(l, turn)
 	}
 }
 
 // evaluate says how the process sees a subregion now, and whether it judges that at all.
-func (w *Watcher) evaluate(sub *view.Subregion) (_ evaluation, judges bool) {
-	judges, presentOnly := w.host.Judges(sub)
+func (w *Watcher) evaluate(sub *watched.Subregion) (_ evaluation, judges bool) {
+	judges, presentOnly := w.host.Judges(sub.Index)
 	return evaluation{subregion: sub.Index, now: w.clock.Now(), date: w.clock.Date(), checking: w.clock.Checking() || w.clock.Listening(),
-		clear:         w.sees(sub) && w.host.Condition(sub) == availability.Available && w.clock.Verdict() == clock.InStep,
+		clear:         w.sees(sub) && w.host.Condition(sub.Index) == availability.Available && w.clock.InStep(),
 		awake:         w.process.Awake(),
 		presentOnly:   presentOnly,
-		inStep:        w.clock.Verdict() == clock.InStep,
-		recordsUnread: slices.ContainsFunc(sub.Holders, func(h view.Holder) bool { return h.HasMoreRecords() })}, judges
+		inStep:        w.clock.InStep(),
+		recordsUnread: slices.ContainsFunc(sub.Holders, func(h watched.Holder) bool { return h.HasMoreRecords() })}, judges
 }
 
 // complete takes the newest rules, and gives an evaluation its present.
@@ -252,7 +252,7 @@ func (t timing) onTime(l evaluation, end roster.Time) bool {
 
 // judgedUpTo is where the newest window of a look at the past ends. That is the watermark, unless the lag is long.
 func (t timing) judgedUpTo(l evaluation) roster.Time {
-	return view.WatermarkAt(t.plan, l.present.Add(t.headStart()))
+	return t.plan.WatermarkAt(l.present.Add(t.headStart()))
 }
 
 // headStart is how long before the watermark a period has its first look.

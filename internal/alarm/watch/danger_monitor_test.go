@@ -22,15 +22,15 @@ func TestTheJudgeWorksWhileEverythingElseChanges(t *testing.T) {
 	var judging sync.WaitGroup
 	for second := range 240 {
 		for _, sub := range v.Layout.OwnedSubregions() {
-			v.watcher.WatchDanger(sub, second)
+			v.watcher.WatchDanger(sub.Index, second)
 		}
 		if work, _ := v.watcher.JudgeDanger(); work != nil {
 			judging.Go(work)
 		}
 		v.second()
 		for _, sub := range v.Layout.OwnedSubregions() {
-			v.watcher.WatchAudible(sub)
-			v.watcher.WatchSilence(sub)
+			v.watcher.WatchAudible(sub.Index)
+			v.watcher.WatchSilence(sub.Index)
 		}
 		switch second % 40 {
 		case 7:
@@ -55,7 +55,7 @@ func TestFindingsThatAnotherReplicaOvertakesAreNotFiled(t *testing.T) {
 	r, twin := newFloodRig(t), newFloodRig(t)
 	r.water(21)
 	twin.water(21)
-	r.watcher.WatchDanger(r.Sub, 0)
+	r.watcher.WatchDanger(r.Sub.Index, 0)
 	work, _ := r.watcher.JudgeDanger()
 	work()
 	r.Sub.Alarms.Add(*twin.look())
@@ -67,7 +67,7 @@ func TestFindingsThatAnotherReplicaOvertakesAreNotFiled(t *testing.T) {
 func TestALogThatKeepsChangingCannotKeepAFloodFromItsAlarm(t *testing.T) {
 	r := newFloodRig(t)
 	r.water(21)
-	r.watcher.WatchDanger(r.Sub, 0)
+	r.watcher.WatchDanger(r.Sub.Index, 0)
 	for i := range mostOvertaken + 2 {
 		if work, _ := r.watcher.JudgeDanger(); work != nil {
 			work()
@@ -83,7 +83,7 @@ func TestAJudgeThatFallsBehindMissesNoTurn(t *testing.T) {
 	r := newFloodRig(t)
 	for turn := 1; turn <= 7; turn++ {
 		r.After(time.Second)
-		r.watcher.WatchDanger(r.Sub, turn)
+		r.watcher.WatchDanger(r.Sub.Index, turn)
 	}
 	waiting := r.watcher.danger.waiting
 	if len(waiting) != 1 || waiting[0].present != r.Now() || !waiting[0].turns.include(5, 0) || waiting[0].turns.include(8, 0) {
@@ -107,7 +107,7 @@ func TestLateReadingsInAWideFloodAreJudgedSeldomAndHideNothing(t *testing.T) {
 				rep.Value = 1000
 				r.Ledger.Enter([]ledger.Verified{{Report: rep}})
 				r.Ledger.List(ledger.Arrived, sub.Index, now-8, now)
-				r.watcher.WatchDanger(sub, 0)
+				r.watcher.WatchDanger(sub.Index, 0)
 			}
 			parttest.Finish(func() (func(), bool) {
 				aside, more := r.watcher.JudgeDanger()

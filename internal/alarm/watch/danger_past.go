@@ -9,7 +9,6 @@ import (
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
-	"example.com/levee/internal/shard/view"
 )
 
 // The present window lacks whatever is still on its way. So each period is judged again once its
@@ -98,7 +97,7 @@ func (o *dangerMonitor) lookBack(l evaluation) {
 	if due == state.lookedDue && l.now.Sub(state.dueLookAt).Abs() < state.dueRests {
 		state.justDue = false
 	}
-	state.overdue = o.plan.PeriodAt(view.WatermarkAt(o.plan, l.present)) - 1
+	state.overdue = o.plan.PeriodAt(o.plan.WatermarkAt(l.present)) - 1
 	_, _, state.justOverdue = o.ledger.Listed(ledger.Postponed, s, state.overdue, min(state.overdue, due-1))
 	readFrom := o.readFrom(s)
 	o.relistPartial(s, readFrom)

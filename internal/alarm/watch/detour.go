@@ -6,9 +6,9 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/shard/view"
 )
 
 // While a storage node is out, its sensors' reports take a detour to its neighbours. Relays shed those first
@@ -26,25 +26,25 @@ const (
 )
 
 // detoured reports whether a subregion is inaudible, but its neighbours hear enough of it to notice a mass silence.
-func (w *Watcher) detoured(sub *view.Subregion) bool {
+func (w *Watcher) detoured(sub *watched.Subregion) bool {
 	// With an unread log the node works, and sensors that have their receipts try no neighbour.
-	return !w.audible(sub) && w.host.Condition(sub) != availability.LogUnread &&
+	return !w.audible(sub) && w.host.Condition(sub.Index) != availability.LogUnread &&
 		w.neighboursListen(sub) && w.plan.Subregions() > 1
 }
 
 // detourIsClear reports whether a subregion's node is out, and its reports are seen to get round that. A detour
 // that sheds some leaves their digests, but only if a reading has several witnesses.
-func (w *Watcher) detourIsClear(sub *view.Subregion, h *hearing, path *passages) bool {
+func (w *Watcher) detourIsClear(sub *watched.Subregion, h *hearing, path *passages) bool {
 	return w.detoured(sub) && path.clear() && w.plan.Witnesses > 1 && h.now.Sub(h.regainedBeside(sub.Index)) >= h.twoSlots()
 }
 
 // crowdedOut reports whether a subregion's node is out, and its detour so overloaded that any living sensor may stay unheard.
-func (w *Watcher) crowdedOut(sub *view.Subregion) bool {
+func (w *Watcher) crowdedOut(sub *watched.Subregion) bool {
 	return !w.audible(sub) && detourLoad(w.density(), sub.Index) > patientLoad
 }
 
 // detourFallsShort reports whether more of a detoured subregion's sensors are silent than the detour explains.
-func (w *Watcher) detourFallsShort(sub *view.Subregion, h *hearing, silent []api.Sensor, path *passages) bool {
+func (w *Watcher) detourFallsShort(sub *watched.Subregion, h *hearing, silent []api.Sensor, path *passages) bool {
 	silent = slices.DeleteFunc(slices.Clone(silent), func(s api.Sensor) bool { return w.behindBreak(sub, h, path, s) })
 	// The dead stay where they are while the living walk in, so more than usual may have been last heard there.
 	count := w.census.in(sub.Index, h.now)
@@ -59,7 +59,7 @@ func (w *Watcher) detourFallsShort(sub *view.Subregion, h *hearing, silent []api
 	if listened >= h.twoSlots() && 6*len(silent) >= 5*all {
 		return true
 	}
-	worn := w.states.Of(sub).health.outFor(w.clock.Now(), wearTime)
+	worn := w.states.of(sub).health.outFor(w.clock.Now(), wearTime)
 	// Carried digests add to the load. Each is also a living sensor whose report did not get through, and so stands for others that had nothing to carry.
 	switch {
 	case worn && !path.besideClear: // relays that cannot carry their own subregion's reports may take none of the detour's
@@ -81,7 +81,7 @@ func (w *Watcher) detourFallsShort(sub *view.Subregion, h *hearing, silent []api
 
 // behindBreak reports whether a silent sensor may be alive beyond a break in its subregion's detour. With both backups on one side there is
 // no other way round, so one break silences all that lies beyond the furthest place that reports still come from.
-func (w *Watcher) behindBreak(sub *view.Subregion, h *hearing, path *passages, sensor api.Sensor) bool {
+func (w *Watcher) behindBreak(sub *watched.Subregion, h *hearing, path *passages, sensor api.Sensor) bool {
 	backup := w.plan.Backups(sub.Index)[0]
 	asFarOut := func(x float64) bool { return (x-sensor.X)*float64(sub.Index-backup) >= 0 }
 	return !w.plan.BetweenBackups(sub.Index) && (!sensor.Placed || !slices.ContainsFunc(path.through, asFarOut)) &&

@@ -3,6 +3,7 @@
 //
 // What stands is in the subregions' office logs, so replicas and restarts carry on each other's alarms.
 // The process calls each Watch method once a heartbeat, for each subregion if it takes one.
+// It is seen only through package watched and the Host.
 //
 // # Danger
 //

@@ -7,10 +7,10 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/shard/view"
 )
 
 // health is whether a process is doing its work, and since when.
@@ -45,29 +45,30 @@ const (
 )
 
 // WatchNode raises an alarm while a subregion's storage node is down or impaired.
-func (w *Watcher) WatchNode(sub *view.Subregion) {
+func (w *Watcher) WatchNode(s int) {
+	sub := w.layout.Subregion(s)
 	w.noteFaltering(sub)
 	now, facts := w.clock.Now(), w.sampledFacts(sub)
 	state := facts.Storage.State()
-	w.states.Of(sub).health.observe(now, state == availability.Up)
-	patience := view.DownAfter
+	w.states.of(sub).health.observe(now, state == availability.Up)
+	patience := watched.DownAfter
 	if facts.Storage == availability.RadioCut {
 		patience += alarm.RadioPatience(w.density(), sub.Index)
 	}
-	cause, level := w.states.Of(sub).outage.observe(now, facts.Storage, patience), levelImpaired
+	cause, level := w.states.of(sub).outage.observe(now, facts.Storage, patience), levelImpaired
 	if cause.State() == availability.Down {
 		level = levelDown
 	}
-	lostEarly := state == availability.Down && !w.process.Awake() && w.host.LostInView(sub)
+	lostEarly := state == availability.Down && !w.process.Awake() && w.host.LostInView(sub.Index)
 	switch {
 	case !w.layout.Owned.Contains(sub.Index):
 	case !w.process.Settled() && !lostEarly:
 		if w.sees(sub) { // it has been repaired in a wide outage, whose alarm will tell of a relapse
 			w.office.End(sub, api.NodeDown, "")
 		}
-	case w.states.Of(sub).health.well:
+	case w.states.of(sub).health.well:
 		w.closeOutage(sub)
-	case w.states.Of(sub).health.outFor(now, patience) && (state == availability.Down || state == availability.Impaired) && !w.mayBeOwnFault(sub):
+	case w.states.of(sub).health.outFor(now, patience) && (state == availability.Down || state == availability.Impaired) && !w.mayBeOwnFault(sub):
 		w.office.Raise(sub, alarm.Finding{Kind: api.NodeDown, Extent: alarm.Extent{Level: level}, Carried: w.stillHeard(sub),
 			Reason: fmt.Sprintf("Subregion %d is unavailable: %s.", sub.Index, w.Explain(facts, cause, sub.Index))})
 	}
@@ -75,8 +76,8 @@ func (w *Watcher) WatchNode(sub *view.Subregion) {
 
 // mayBeOwnFault reports whether a node may seem out only because this process's site is poor. The replicas can take
 // a minute to agree on that, and a sound one raises the alarm itself. In case there is none, loss excuses only a short outage.
-func (w *Watcher) mayBeOwnFault(sub *view.Subregion) bool {
-	return w.host.SeenBetter(sub.Index) || !w.states.Of(sub).health.outFor(w.clock.Now(), stuckAfter) && w.host.SeemsLossy()
+func (w *Watcher) mayBeOwnFault(sub *watched.Subregion) bool {
+	return w.host.SeenBetter(sub.Index) || !w.states.of(sub).health.outFor(w.clock.Now(), stuckAfter) && w.host.SeemsLossy()
 }
 
 // Explain says why a storage node is not up.
@@ -89,15 +90,16 @@ func (w *Watcher) Explain(facts availability.Facts, reason availability.Reason, 
 
 // WatchIsolation records that the process cannot reach most of its storage nodes.
 // A process that can, or that sees this one to be well, ends the alarm, whichever raised it.
-func (w *Watcher) WatchIsolation(sub *view.Subregion) {
+func (w *Watcher) WatchIsolation(s int) {
+	sub := w.layout.Subregion(s)
 	switch {
 	case !w.process.Isolated():
-		if w.states.Of(sub).health.well || w.process.Settled() { // until then, the node's link may only be slow to come back
+		if w.states.of(sub).health.well || w.process.Settled() { // until then, the node's link may only be slow to come back
 			w.office.EndAfter(sub, alarm.Isolation, "", 0)
 		}
-	case w.states.Of(sub).health.well && w.sees(sub):
+	case w.states.of(sub).health.well && w.sees(sub):
 		w.office.EndAfter(sub, alarm.Isolation, "", 0)
-	case w.states.Of(sub).health.outFor(w.clock.Now(), view.DownAfter) && w.process.Age() >= view.SettleAfter && !w.host.MayBePoor() &&
+	case w.states.of(sub).health.outFor(w.clock.Now(), watched.DownAfter) && w.process.Age() >= watched.SettleAfter && !w.host.MayBePoor() &&
 		!saidToBeOut(sub) && sub.Alarms.Standing(alarm.Isolation, "") == nil:
 		w.office.Raise(sub, alarm.Finding{Kind: alarm.Isolation, Extent: alarm.Extent{Level: levelImpaired},
 			First: sub.Index == w.layout.Owned.First, Last: sub.Index == w.layout.Owned.Last,
@@ -108,7 +110,7 @@ func (w *Watcher) WatchIsolation(sub *view.Subregion) {
 }
 
 // saidToBeOut reports whether a subregion has an alarm about its own node, which has not since been called available again.
-func saidToBeOut(sub *view.Subregion) bool {
+func saidToBeOut(sub *watched.Subregion) bool {
 	open := sub.Alarms.Standing(api.NodeDown, "")
 	return open != nil && !open.LastRaise("").Sequel
 }
@@ -136,14 +138,14 @@ func (w *Watcher) WatchControl(index int, answers bool) {
 	other, who := w.observeControl(index, answers), message.Addr{Role: message.Control, Index: index}.String()
 	switch keeper := w.layout.Keeper(); {
 	case !w.watchesControls():
-	case !w.plan.HasControl(index), other.wellFor(w.clock.Now(), view.UpAfter):
+	case !w.plan.HasControl(index), other.wellFor(w.clock.Now(), watched.UpAfter):
 		w.office.End(keeper, api.ControlDown, who)
 		for _, seer := range w.plan.EverIn(w.plan.Serves(w.index)) {
-			if third := w.controls[seer]; seer == w.index || !w.plan.HasControl(seer) || third != nil && third.outFor(w.clock.Now(), view.DownAfter) {
+			if third := w.controls[seer]; seer == w.index || !w.plan.HasControl(seer) || third != nil && third.outFor(w.clock.Now(), watched.DownAfter) {
 				w.office.End(keeper, api.ControlDown, cutCause(who, seer))
 			}
 		}
-	case other.outFor(w.clock.Now(), view.DownAfter) && !w.host.KnownToBePoor():
+	case other.outFor(w.clock.Now(), watched.DownAfter) && !w.host.KnownToBePoor():
 		owned := w.plan.Owned(index)
 		reason := fmt.Sprintf("Control %d, a replica for subregions %v, is down or cut off.", index, api.Span(owned.First, owned.Last))
 		if refusal := w.host.OtherRelease(message.ControlAddr(index)); refusal != "" {
@@ -155,7 +157,7 @@ func (w *Watcher) WatchControl(index int, answers bool) {
 			reason += fmt.Sprintf(" Or else control %d is, which says so: it cannot reach most of its storage nodes either.", w.index)
 		}
 		w.office.Raise(keeper, alarm.Finding{Kind: api.ControlDown, Cause: who, Process: who, Reason: reason})
-		if keeper.Alarms.Overruled(api.ControlDown, who) <= w.clock.Date().Add(-view.SettleAfter) {
+		if keeper.Alarms.Overruled(api.ControlDown, who) <= w.clock.Date().Add(-watched.SettleAfter) {
 			w.raiseCut(index, who)
 		}
 	}
@@ -178,16 +180,16 @@ func cutCause(who string, seer int) string { return fmt.Sprintf("%s for control 
 func (w *Watcher) watchesControls() bool {
 	date := w.clock.Date()
 	amended := func(a api.Action) bool {
-		return (a.What == api.VerbGrow || a.What == api.VerbSettings) && date.Sub(roster.TimeOf(a.At.UTC())) < view.SettleAfter+time.Duration(w.plan.Replicas)*view.TurnPatience
+		return (a.What == api.VerbGrow || a.What == api.VerbSettings) && date.Sub(roster.TimeOf(a.At.UTC())) < watched.SettleAfter+time.Duration(w.plan.Replicas)*watched.TurnPatience
 	}
-	watching := w.process.Ready() && w.clock.Now().Sub(w.process.HeldUpAt()) >= view.DownAfter
-	return w.process.Awake() || watching && date.Sub(w.plan.Start) >= view.SettleAfter &&
+	watching := w.process.Ready() && w.clock.Now().Sub(w.process.HeldUpAt()) >= watched.DownAfter
+	return w.process.Awake() || watching && date.Sub(w.plan.Start) >= watched.SettleAfter &&
 		!slices.ContainsFunc(w.revisions.State().Actions, amended)
 }
 
 // sees is settled for one subregion. One whose storage has been well for as long is in view, whatever is out elsewhere.
-func (w *Watcher) sees(sub *view.Subregion) bool {
-	return w.process.Settled() || w.process.Awake() && w.states.Of(sub).health.wellFor(w.clock.Now(), view.SettleAfter)
+func (w *Watcher) sees(sub *watched.Subregion) bool {
+	return w.process.Settled() || w.process.Awake() && w.states.of(sub).health.wellFor(w.clock.Now(), watched.SettleAfter)
 }
 
 // MissedControl counts the silence of a control process, and raises no alarm for it.

@@ -10,9 +10,9 @@ import (
 func TestAClaimOfAMomentLeavesASubregionWellAndAudible(t *testing.T) {
 	r := newRig(t)
 	r.facts.Storage = availability.LogUnread
-	r.watcher.WatchNode(r.Sub)
-	r.watcher.WatchAudible(r.Sub)
-	if state := r.watcher.states.Of(r.Sub); !state.health.well || !state.audibility.well {
+	r.watcher.WatchNode(r.Sub.Index)
+	r.watcher.WatchAudible(r.Sub.Index)
+	if state := r.watcher.states.of(r.watcher.layout.Subregion(2)); !state.health.well || !state.audibility.well {
 		t.Errorf("well %v, audible %v", state.health.well, state.audibility.well)
 	}
 }
@@ -22,9 +22,9 @@ func TestAClaimThatHasStoodMakesASubregionUnwellAndInaudible(t *testing.T) {
 	for _, condition := range []availability.Reason{availability.Available, availability.LogUnread} {
 		r.facts.Storage, r.condition = condition, condition
 		r.After(view.Heartbeat)
-		r.watcher.WatchNode(r.Sub)
-		r.watcher.WatchAudible(r.Sub)
-		if state, want := r.watcher.states.Of(r.Sub), condition == availability.Available; state.health.well != want || state.audibility.well != want {
+		r.watcher.WatchNode(r.Sub.Index)
+		r.watcher.WatchAudible(r.Sub.Index)
+		if state, want := r.watcher.states.of(r.watcher.layout.Subregion(2)), condition == availability.Available; state.health.well != want || state.audibility.well != want {
 			t.Errorf("with %q: well %v, audible %v", condition, state.health.well, state.audibility.well)
 		}
 	}

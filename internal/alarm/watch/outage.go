@@ -7,9 +7,9 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/shard/view"
 )
 
 // One outage is one alarm, from its start until the subregion has caught up and stayed well.
@@ -42,18 +42,18 @@ const (
 // steadyAfter returns how long a subregion must be well before its episode, which may be nil, is over.
 func (w *Watcher) steadyAfter(e *alarm.Episode) time.Duration {
 	if e == nil {
-		return view.UpAfter
+		return watched.UpAfter
 	}
-	return min(max(view.UpAfter, w.clock.Now().Sub(e.Opened)/steadyOneIn), steadyMost)
+	return min(max(watched.UpAfter, w.clock.Now().Sub(e.Opened)/steadyOneIn), steadyMost)
 }
 
 // closeOutage ends the alarm of a node that is well, once that has lasted.
-func (w *Watcher) closeOutage(sub *view.Subregion) {
-	open, wellFor := sub.Alarms.Standing(api.NodeDown, ""), w.clock.Now().Sub(max(w.states.Of(sub).health.since, w.states.Of(sub).catchingUp.last))
+func (w *Watcher) closeOutage(sub *watched.Subregion) {
+	open, wellFor := sub.Alarms.Standing(api.NodeDown, ""), w.clock.Now().Sub(max(w.states.of(sub).health.since, w.states.of(sub).catchingUp.last))
 	switch {
 	case wellFor >= w.steadyAfter(open):
 		w.office.End(sub, api.NodeDown, "")
-	case wellFor > view.UpAfter:
+	case wellFor > watched.UpAfter:
 		w.office.Raise(sub, alarm.Finding{Kind: api.NodeDown, Sequel: true,
 			Reason: fmt.Sprintf("Subregion %d is available again. The alarm closes once that has lasted.", sub.Index)})
 	}
@@ -63,12 +63,12 @@ func (w *Watcher) closeOutage(sub *view.Subregion) {
 const stillHeardFor = 5 * time.Minute
 
 // stillHeard reports whether a subregion's alarming readings have lately come along the levee.
-func (w *Watcher) stillHeard(sub *view.Subregion) bool {
+func (w *Watcher) stillHeard(sub *watched.Subregion) bool {
 	return w.clock.Date().Sub(w.ledger.LastCarried(sub.Index)) < stillHeardFor
 }
 
 // restateHeard keeps that up to date in an outage's alarm, while the process reaches too few nodes to judge them.
-func (w *Watcher) restateHeard(sub *view.Subregion) {
+func (w *Watcher) restateHeard(sub *watched.Subregion) {
 	open := cmp.Or(sub.Alarms.Standing(api.NodeDown, ""), sub.Alarms.Standing(alarm.Isolation, ""))
 	if open == nil || w.ledger.LastCarried(sub.Index) == 0 {
 		return
@@ -80,6 +80,6 @@ func (w *Watcher) restateHeard(sub *view.Subregion) {
 }
 
 // RadioCut reports whether a subregion's present trouble is put down to its node hearing no sensor.
-func (w *Watcher) RadioCut(sub *view.Subregion) bool {
-	return w.states.Of(sub).outage.cause == availability.RadioCut
+func (w *Watcher) RadioCut(s int) bool {
+	return w.states.of(w.layout.Subregion(s)).outage.cause == availability.RadioCut
 }

@@ -7,7 +7,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/shard/view"
 )
 
 // A path that is full or broken silences sensors just as water does. The living tell the two apart. A digest
@@ -113,7 +112,7 @@ func (p *passages) comeFrom(west, east float64) bool {
 func (p *passages) clear() bool { return p.ownClear && p.besideClear }
 
 func (w *Watcher) passages(now roster.Time, s int) *passages {
-	all, watermark := &passages{besideClear: true, alive: map[roster.SensorID]bool{}}, view.WatermarkAt(w.plan, now)
+	all, watermark := &passages{besideClear: true, alive: map[roster.SensorID]bool{}}, w.plan.WatermarkAt(now)
 	// Between two storage nodes, a break in the chain of sensors leaves each side a path. Beyond the
 	// outermost node it cuts off all the rest, so there the path is known only as far as reports come from.
 	all.west, _ = w.plan.StorageAt(0)

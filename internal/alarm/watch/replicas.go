@@ -4,8 +4,8 @@ import (
 	"strings"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/shard/view"
 )
 
 // WatchReplicas must be called once a heartbeat. It takes over from those that are out, and ends the alarms of those that have been removed.
@@ -17,7 +17,7 @@ func (w *Watcher) WatchReplicas() {
 			switch {
 			case removed && w.process.Ready():
 				w.endAllOf(sub, message.ControlAddr(index).String())
-			case !removed && other != nil && other.outFor(w.clock.Now(), view.DownAfter):
+			case !removed && other != nil && other.outFor(w.clock.Now(), watched.DownAfter):
 				sub.Alarms.Insist(w.clock.Date())
 			}
 		}
@@ -25,7 +25,7 @@ func (w *Watcher) WatchReplicas() {
 }
 
 // endAllOf ends the troubles that only one control process would: its own, and those of the segments as it has found them.
-func (w *Watcher) endAllOf(sub *view.Subregion, process string) {
+func (w *Watcher) endAllOf(sub *watched.Subregion, process string) {
 	for _, e := range sub.Alarms.Open() {
 		for _, f := range e.Standing {
 			if f.Process == process || f.Kind == api.Disk && strings.HasSuffix(f.Cause, " at "+process) {

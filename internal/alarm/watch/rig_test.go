@@ -37,7 +37,7 @@ func (r *rig) open() {
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	r.watcher = New(r.Env, nil, rules, r.Office, r)
+	r.watcher = New(r.Watched(r.Office), rules, r)
 }
 
 func (r *rig) stopAndStart() {
@@ -45,11 +45,11 @@ func (r *rig) stopAndStart() {
 	r.open()
 }
 
-func (r *rig) Facts(*view.Subregion) availability.Facts      { return r.facts }
-func (r *rig) Condition(*view.Subregion) availability.Reason { return r.condition }
-func (*rig) Judges(*view.Subregion) (bool, bool)             { return true, false }
-func (*rig) ReadFrom(int) roster.Period                      { return 0 }
-func (*rig) Checkpoint()                                     {}
+func (r *rig) Facts(int) availability.Facts      { return r.facts }
+func (r *rig) Condition(int) availability.Reason { return r.condition }
+func (*rig) Judges(int) (bool, bool)             { return true, false }
+func (*rig) ReadFrom(int) roster.Period          { return 0 }
+func (*rig) Checkpoint()                         {}
 
 func (r *rig) Revise(a *api.Action, c revision.Change) error {
 	return r.Revisions.Revise(r.Signer, a, c)
@@ -150,6 +150,6 @@ func (r *rig) dangerAsks() (asks int) {
 
 // watchDanger judges a subregion's present, and as much of the past as is due.
 func (r *rig) watchDanger(sub *view.Subregion) {
-	r.watcher.WatchDanger(sub, 0)
+	r.watcher.WatchDanger(sub.Index, 0)
 	parttest.Finish(r.watcher.JudgeDanger)
 }

@@ -8,11 +8,10 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
-	"example.com/levee/internal/shard/clock"
-	"example.com/levee/internal/shard/view"
 )
 
 // silence is what a process has made of a subregion's silent sensors.
@@ -33,23 +32,24 @@ type silence struct {
 // AheadOfSensors reports whether a clock that is out of step, or has just raced, has taken the date past what the living sensors are reporting.
 // All would then seem silent. If their reports have stopped coming, they are silent by any clock.
 func (w *Watcher) AheadOfSensors() bool {
-	if w.clock.Verdict() == clock.InStep && !w.clock.Raced(3*w.plan.Period) {
+	if w.clock.InStep() && !w.clock.Raced(3*w.plan.Period) {
 		return false
 	}
-	now := w.clock.Moment().Steady
+	now := w.clock.SteadyNow()
 	if now >= w.reportedUntil {
 		if newest := w.ledger.NewestReported(); newest != w.reported {
 			w.reported, w.reportedAt = newest, now
 		}
-		w.reportedUntil = now.Add(min(view.Heartbeat, w.plan.Period/10))
+		w.reportedUntil = now.Add(min(watched.Heartbeat, w.plan.Period/10))
 	}
 	return w.clock.Date().Sub(w.reported) > w.plan.Period && (w.reported == 0 || now.Sub(w.reportedAt) <= w.plan.Period+w.plan.Lag)
 }
 
 // WatchSilence raises one alarm for a cluster of lost sensors. Only hearing
 // them again, or retiring them, ends it.
-func (w *Watcher) WatchSilence(sub *view.Subregion) {
-	now, date, state := w.clock.Now(), w.clock.Date(), &w.states.Of(sub).silence
+func (w *Watcher) WatchSilence(s int) {
+	sub := w.layout.Subregion(s)
+	now, date, state := w.clock.Now(), w.clock.Date(), &w.states.of(sub).silence
 	silent, clustered := w.SilentIn(date, sub.Index)
 	state.dead = among(state.dead, silent)
 	if !clustered {
@@ -57,17 +57,17 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 		// While sensors come back one by one, a cluster can break up and form again.
 		if w.mayHaveForgotten(sub) {
 			state.clustered = now
-		} else if now.Sub(state.clustered) >= view.UpAfter {
-			w.office.EndAfter(sub, api.Silence, "", max(view.UpAfter, w.silenceHold(sub)))
+		} else if now.Sub(state.clustered) >= watched.UpAfter {
+			w.office.EndAfter(sub, api.Silence, "", max(watched.UpAfter, w.silenceHold(sub)))
 		}
 		return
 	}
-	if w.host.Condition(sub) == availability.LogUnread {
+	if w.host.Condition(sub.Index) == availability.LogUnread {
 		state.clustered = now
 		return // what the log holds is judged once it has been read
 	}
 	path := w.passages(date, sub.Index)
-	audible := w.audible(sub) || w.detoured(sub) || w.states.Of(sub).audibility.loopedLong(w.plan)
+	audible := w.audible(sub) || w.detoured(sub) || w.states.of(sub).audibility.loopedLong(w.plan)
 	// The living need two slots to be heard again. Where most are silent, too few are left to show that relays have recovered.
 	if state.clustered = now; !audible || w.crowdedOut(sub) || !path.clear() {
 		state.clearFrom = now.Add(2 * w.plan.Period)
@@ -92,7 +92,7 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 		return
 	}
 	// Sensors report in turn, so of those lost at one moment most have missed only one slot yet.
-	missedOne := w.lostAmong(sub, w.ledger.SilentIn(sub.Index, view.WatermarkAt(w.plan, date)), path)
+	missedOne := w.lostAmong(sub, w.ledger.SilentIn(sub.Index, w.plan.WatermarkAt(date)), path)
 	count, stopped := len(missedOne), 0
 	if makeCluster(func(s *silence) []api.Sensor { return s.stopped }) {
 		stopped = len(state.stopped)
@@ -111,7 +111,7 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 	}
 	if newly := w.newlyLost(sub, path); newly != nil {
 		ev := sub.Alarms.RaiseAgain(date, f)
-		ev.Newly = fmt.Sprintf("The latest cluster to fall silent, of at least %d, was at km %v.", len(newly), new(view.LastHeardAt(newly)))
+		ev.Newly = fmt.Sprintf("The latest cluster to fall silent, of at least %d, was at km %v.", len(newly), new(alarm.LastHeardAt(newly)))
 		w.recordSilence(sub, ev, dead)
 		return
 	}
@@ -130,7 +130,7 @@ func (w *Watcher) WatchSilence(sub *view.Subregion) {
 
 // recordedDead returns those of some silent sensors that a subregion's latest silence gave as dead, and that have not been heard since.
 // A process that starts in an outage has no other way to know them.
-func recordedDead(sub *view.Subregion, silent []api.Sensor) []api.Sensor {
+func recordedDead(sub *watched.Subregion, silent []api.Sensor) []api.Sensor {
 	if last := sub.Alarms.Latest(api.Silence); last != nil {
 		for _, ev := range slices.Backward(last.Events) {
 			if ev.Dead != nil {
@@ -144,7 +144,7 @@ func recordedDead(sub *view.Subregion, silent []api.Sensor) []api.Sensor {
 }
 
 // silenceHold goes by the sensors in service when the alarm opened, so that to retire its own does not prolong it.
-func (w *Watcher) silenceHold(sub *view.Subregion) time.Duration {
+func (w *Watcher) silenceHold(sub *watched.Subregion) time.Duration {
 	open := sub.Alarms.Standing(api.Silence, "")
 	then := func(s int) int { return w.ledger.InService(s, w.plan.PeriodAt(open.Opened)).All() }
 	return alarm.SilenceHold(roster.Density{Plan: w.plan, In: then}, open)
@@ -152,7 +152,7 @@ func (w *Watcher) silenceHold(sub *view.Subregion) time.Duration {
 
 // knowsLess reports whether a finding would take back some of the standing one, only because an
 // outage now keeps this process from judging those sensors for itself. That is so after a start.
-func (w *Watcher) knowsLess(sub *view.Subregion, h *hearing, silent []api.Sensor, f alarm.Finding) bool {
+func (w *Watcher) knowsLess(sub *watched.Subregion, h *hearing, silent []api.Sensor, f alarm.Finding) bool {
 	open := sub.Alarms.Standing(api.Silence, "")
 	if open == nil {
 		return false
@@ -161,39 +161,39 @@ func (w *Watcher) knowsLess(sub *view.Subregion, h *hearing, silent []api.Sensor
 	less := f.Size < last.Size && len(silent) >= last.Size || f.Level < last.Level && 4*f.Size < 5*last.Size
 	return less && slices.ContainsFunc(silent, func(s api.Sensor) bool {
 		c := h.judge(s)
-		return (c == unheard || c == missing) && h.lastHeard(s) < last.At && !listed(s, w.states.Of(sub).silence.stopped)
+		return (c == unheard || c == missing) && h.lastHeard(s) < last.At && !listed(s, w.states.of(sub).silence.stopped)
 	})
 }
 
 // recordSilence takes nil for nothing to record.
-func (w *Watcher) recordSilence(sub *view.Subregion, ev *alarm.Event, dead []api.Sensor) {
+func (w *Watcher) recordSilence(sub *watched.Subregion, ev *alarm.Event, dead []api.Sensor) {
 	if ev == nil {
 		return
 	}
 	for _, s := range dead {
 		ev.Dead = append(ev.Dead, s.Sensor)
 	}
-	if sub.Alarms.Standing(api.Silence, "") == nil && w.host.Facts(sub).UnreadUntil == 0 {
+	if sub.Alarms.Standing(api.Silence, "") == nil && w.host.Facts(sub.Index).UnreadUntil == 0 {
 		ev.Bystanders = w.bystanders(sub, ev.At)
 	}
 	w.office.RecordEvent(sub, ev)
 }
 
 // stayedClear reports whether the path has been clear for long enough that the living have been heard again.
-func (w *Watcher) stayedClear(sub *view.Subregion) bool {
+func (w *Watcher) stayedClear(sub *watched.Subregion) bool {
 	now := w.clock.Now()
-	return now >= w.states.Of(sub).silence.clearFrom && (!w.audible(sub) || now.Sub(w.states.Of(sub).audibility.regained) >= 2*w.plan.Period)
+	return now >= w.states.of(sub).silence.clearFrom && (!w.audible(sub) || now.Sub(w.states.of(sub).audibility.regained) >= 2*w.plan.Period)
 }
 
 // silenceBeside returns a neighbour's. One in another shard is not watched here, so it is judged as of now.
-func (w *Watcher) silenceBeside(sub *view.Subregion, s int, path *passages) *silence {
+func (w *Watcher) silenceBeside(sub *watched.Subregion, s int, path *passages) *silence {
 	if w.layout.Owned.Contains(s) {
 		other := w.layout.Subregion(s)
 		// Those that were lost behind a crowded detour may all be alive, so they make no cluster here until they have had time to be heard.
-		if detourLoad(w.density(), s) > patientLoad && w.clock.Date().Sub(w.states.Of(other).audibility.regained) < 2*w.plan.Period+w.plan.Lag {
-			return &silence{lost: w.states.Of(other).silence.stopped, stopped: w.states.Of(other).silence.stopped}
+		if detourLoad(w.density(), s) > patientLoad && w.clock.Date().Sub(w.states.of(other).audibility.regained) < 2*w.plan.Period+w.plan.Lag {
+			return &silence{lost: w.states.of(other).silence.stopped, stopped: w.states.of(other).silence.stopped}
 		}
-		return &w.states.Of(other).silence
+		return &w.states.of(other).silence
 	}
 	hearing, beside := w.hearing(sub.Index), new(silence)
 	beside.lost = slices.DeleteFunc(w.ledger.SilentIn(s, w.twoSlotsAgo(hearing.now)), func(sensor api.Sensor) bool { return !unexcused(hearing.judge(sensor), w.hasPath(sub, path, sensor)) })
@@ -202,12 +202,12 @@ func (w *Watcher) silenceBeside(sub *view.Subregion, s int, path *passages) *sil
 }
 
 // hasPath reports whether a sensor in or beside a subregion would be heard if it lived.
-func (w *Watcher) hasPath(sub *view.Subregion, path *passages, sensor api.Sensor) bool {
+func (w *Watcher) hasPath(sub *watched.Subregion, path *passages, sensor api.Sensor) bool {
 	return w.stayedClear(sub) && path.reaches(sensor)
 }
 
 // hasStopped reports whether a silent sensor's neighbours show that its silence is its own.
-func (w *Watcher) hasStopped(sub *view.Subregion, path *passages, h *hearing, sensor api.Sensor) bool {
+func (w *Watcher) hasStopped(sub *watched.Subregion, path *passages, h *hearing, sensor api.Sensor) bool {
 	return w.stayedClear(sub) && !w.mayBeStarvedOut(sub, sensor) && path.surrounds(w.plan, sensor) && h.judge(sensor) != missing
 }
 
@@ -227,7 +227,7 @@ func listed(sensor api.Sensor, earlier []api.Sensor) bool {
 
 // lostAmong returns those of a subregion's silent sensors for which no outage accounts. Worn relays account for
 // none once the path is clear. Until then they account for a third at most, or two thirds if they have little budget to spare.
-func (w *Watcher) lostAmong(sub *view.Subregion, silent []api.Sensor, path *passages) []api.Sensor {
+func (w *Watcher) lostAmong(sub *watched.Subregion, silent []api.Sensor, path *passages) []api.Sensor {
 	silent = slices.DeleteFunc(slices.Clone(silent), func(s api.Sensor) bool { return path.alive[roster.SensorID(s.Sensor)] })
 	hearing := w.hearing(sub.Index)
 	if w.detoured(sub) && w.detourFallsShort(sub, hearing, silent, path) {
@@ -237,12 +237,12 @@ func (w *Watcher) lostAmong(sub *view.Subregion, silent []api.Sensor, path *pass
 	var enclosed map[int]bool
 	if len(silent) > 0 && w.detourIsClear(sub, hearing, path) {
 		// A run may lie across a border.
-		beside := w.beside(sub.Index, func(s int) []api.Sensor { return w.ledger.SilentIn(s, view.WatermarkAt(w.plan, hearing.now)) })
+		beside := w.beside(sub.Index, func(s int) []api.Sensor { return w.ledger.SilentIn(s, w.plan.WatermarkAt(hearing.now)) })
 		enclosed = path.enclosed(w.plan, slices.Concat(silent, beside))
 	}
 	for _, sensor := range silent {
 		switch c := hearing.judge(sensor); {
-		case unexcused(c, w.hasPath(sub, path, sensor)) || listed(sensor, w.states.Of(sub).silence.lost) || enclosed[sensor.Sensor]:
+		case unexcused(c, w.hasPath(sub, path, sensor)) || listed(sensor, w.states.of(sub).silence.lost) || enclosed[sensor.Sensor]:
 			lost = append(lost, sensor)
 		case c == doubtful:
 			doubted = append(doubted, sensor)
@@ -261,7 +261,7 @@ func (w *Watcher) lostAmong(sub *view.Subregion, silent []api.Sensor, path *pass
 // twoSlotsAgo returns since when a sensor must have owed a slot to have missed two in a row: one may still be on its way.
 // With very short periods both may be, in the open batch of a node that has just been cut off.
 func (w *Watcher) twoSlotsAgo(now roster.Time) roster.Time {
-	return min(view.WatermarkAt(w.plan, now).Add(-w.plan.Period), now.Add(-w.replyLasts()-roster.BatchWait-2*steady.Moment))
+	return min(w.plan.WatermarkAt(now).Add(-w.plan.Period), now.Add(-w.replyLasts()-roster.BatchWait-2*steady.Moment))
 }
 
 // SilentIn returns those that were last heard in an owned subregion.

@@ -7,8 +7,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/shard/view"
 )
 
 // unansweredRest is how long a silence alarm that nobody has answered waits before it asks for another cluster in a place that it has shown.
@@ -18,7 +18,7 @@ const unansweredRest = 5 * time.Minute
 // newlyLost returns the lost sensors that no ask of a subregion's alarm has shown, if they would open an alarm by themselves.
 // An ask shows a sensor only if it has both counted it and given its place. Behind a failing path the living
 // come and go all the time, so there an open alarm counts only those that stay unheard for longer than relays take to recover.
-func (w *Watcher) newlyLost(sub *view.Subregion, path *passages) []api.Sensor {
+func (w *Watcher) newlyLost(sub *watched.Subregion, path *passages) []api.Sensor {
 	date, last := w.clock.Date(), sub.Alarms.Latest(api.Silence)
 	if last == nil {
 		return nil
@@ -28,12 +28,12 @@ func (w *Watcher) newlyLost(sub *view.Subregion, path *passages) []api.Sensor {
 	// While the alarm rests, those that fall silent beside the ones that it has counted are no news.
 	var resting []api.Sensor
 	if last.Open() && !last.Answered() && date.Sub(last.AskedAt()).Abs() < unansweredRest {
-		resting = slices.DeleteFunc(slices.Clone(w.states.Of(sub).silence.lost), func(o api.Sensor) bool { return o.LastHeard == nil || *o.LastHeard > counted.Stamp() })
+		resting = slices.DeleteFunc(slices.Clone(w.states.of(sub).silence.lost), func(o api.Sensor) bool { return o.LastHeard == nil || *o.LastHeard > counted.Stamp() })
 		counted = roster.Never
 	}
 	until := roster.Never
 	if last.Open() && !path.ownClear {
-		until = view.WatermarkAt(w.plan, date).Add(-relayRecovery)
+		until = w.plan.WatermarkAt(date).Add(-relayRecovery)
 	}
 	asks := w.silenceAsksAround(sub.Index)
 	unshown := func(s *silence) []api.Sensor {
@@ -46,7 +46,7 @@ func (w *Watcher) newlyLost(sub *view.Subregion, path *passages) []api.Sensor {
 			return heard > until || heard <= counted && slices.ContainsFunc(asks, func(ask *alarm.Event) bool { return (rests || ask.At > heard) && w.liesBy(ask.KM, o) })
 		})
 	}
-	lost := unshown(&w.states.Of(sub).silence)
+	lost := unshown(&w.states.of(sub).silence)
 	if len(lost) == 0 || !alarm.Clustered(w.density(), date, sub.Index, lost, w.beside(sub.Index, func(s int) []api.Sensor { return unshown(w.silenceBeside(sub, s, path)) })) {
 		return nil
 	}
@@ -70,11 +70,11 @@ func (w *Watcher) liesBy(km api.KMRange, sensor api.Sensor) bool {
 
 // placeOf returns where a subregion's lost sensors were last heard. It takes in those that have missed only
 // one slot, if they are a cluster elsewhere. One drowning would otherwise ask again as its sensors' turns came.
-func (w *Watcher) placeOf(sub *view.Subregion, missedOne []api.Sensor) api.KMRange {
-	km := view.LastHeardAt(w.states.Of(sub).silence.lost)
+func (w *Watcher) placeOf(sub *watched.Subregion, missedOne []api.Sensor) api.KMRange {
+	km := alarm.LastHeardAt(w.states.of(sub).silence.lost)
 	elsewhere := slices.DeleteFunc(slices.Clone(missedOne), func(s api.Sensor) bool { return w.liesBy(km, s) })
 	if len(elsewhere) > 0 && alarm.Clustered(w.density(), w.clock.Date(), sub.Index, elsewhere, nil) {
-		return km.Join(view.LastHeardAt(elsewhere))
+		return km.Join(alarm.LastHeardAt(elsewhere))
 	}
 	return km
 }

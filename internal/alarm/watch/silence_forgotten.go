@@ -5,24 +5,24 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/shard/view"
 )
 
 // A ledger that has not read some sensors' last reports knows neither where nor when they fell silent, and lists each at its home.
 
 // mayHaveForgotten reports whether the sensors of an open alarm may only seem to be no cluster.
-func (w *Watcher) mayHaveForgotten(sub *view.Subregion) bool {
+func (w *Watcher) mayHaveForgotten(sub *watched.Subregion) bool {
 	open := sub.Alarms.Standing(api.Silence, "")
 	if open == nil {
 		return false
 	}
-	facts := w.host.Facts(sub)
+	facts := w.host.Facts(sub.Index)
 	if facts.UnreadUntil != 0 {
 		return true
 	}
 	since := open.Opened.Add(-alarm.SilenceLooksBack)
-	if max(since, w.plan.Start) >= facts.Expired && !w.host.HasLostSegments(sub) {
+	if max(since, w.plan.Start) >= facts.Expired && !w.host.HasLostSegments(sub.Index) {
 		return false
 	}
 	return slices.ContainsFunc(w.silentAround(sub, w.plan.Reach+1, open.Opened), func(s api.Sensor) bool {
@@ -32,7 +32,7 @@ func (w *Watcher) mayHaveForgotten(sub *view.Subregion) bool {
 
 // bystanders returns the sensors that are no part of a cluster which is found now, so that nothing is lost if they are forgotten.
 // One that has never been heard is at its home in any ledger. Those that are long silent are a part if they make a cluster alone, as after an outage.
-func (w *Watcher) bystanders(sub *view.Subregion, now roster.Time) (ids []int) {
+func (w *Watcher) bystanders(sub *watched.Subregion, now roster.Time) (ids []int) {
 	old := slices.DeleteFunc(w.silentAround(sub, 2*w.plan.Reach+1, now), func(s api.Sensor) bool {
 		return s.LastHeard != nil && now.UTC().Sub(s.LastHeard.UTC()) <= alarm.SilenceLooksBack
 	})
@@ -49,7 +49,7 @@ func (w *Watcher) bystanders(sub *view.Subregion, now roster.Time) (ids []int) {
 }
 
 // silentAround returns the sensors that owe a slot since some time, in a subregion and so many on each side.
-func (w *Watcher) silentAround(sub *view.Subregion, reach int, since roster.Time) (silent []api.Sensor) {
+func (w *Watcher) silentAround(sub *watched.Subregion, reach int, since roster.Time) (silent []api.Sensor) {
 	for s := range w.plan.Widen(roster.Span{First: sub.Index, Last: sub.Index}, reach).All {
 		silent = append(silent, w.ledger.SilentIn(s, since)...)
 	}

@@ -24,7 +24,7 @@ func TestOnlySensorsThatMakeNoClusterAreBystanders(t *testing.T) {
 				}
 			}
 		}
-		if got := slices.Sorted(slices.Values(r.watcher.bystanders(r.Sub, r.Now()))); !slices.Equal(got, tc.want) {
+		if got := slices.Sorted(slices.Values(r.watcher.bystanders(r.watcher.layout.Subregion(2), r.Now()))); !slices.Equal(got, tc.want) {
 			t.Errorf("%s: they are %v, not %v", name, got, tc.want)
 		}
 	}

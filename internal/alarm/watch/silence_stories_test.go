@@ -59,8 +59,8 @@ func (f *field) run(d time.Duration, look func()) {
 			if len(due) > 0 {
 				f.LogIn(s, f.Entries(due...)...)
 			}
-			f.watcher.WatchAudible(f.Layout.Subregion(s))
-			f.watcher.states.Of(f.Layout.Subregion(s)).health.observe(f.Now(), true)
+			f.watcher.WatchAudible(s)
+			f.watcher.states.of(f.watcher.layout.Subregion(s)).health.observe(f.Now(), true)
 		}
 	}
 }
@@ -74,7 +74,7 @@ func TestRandomDrowningsAreEachShownInTheirPlace(t *testing.T) {
 			random, answer := rand.New(rand.NewPCG(seed, 6)), []alarm.Step{0, alarm.Acknowledge, alarm.Clear}[seed%3]
 			f := newField(t, func(c *roster.Config) { c.Lag = time.Duration(18+random.IntN(3)*30) * time.Second })
 			look := func() {
-				f.watcher.WatchSilence(f.Sub)
+				f.watcher.WatchSilence(f.Sub.Index)
 				if open := f.Sub.Alarms.Standing(api.Silence, ""); open != nil && answer != 0 && !open.Answered() {
 					f.Office.RecordEvent(f.Sub, open.Answer(f.Now(), answer, api.Action{At: f.Now().Stamp()}))
 				}
@@ -127,7 +127,7 @@ func TestAnUnansweredSilenceRestsBeforeItAsksAboutTheSamePlace(t *testing.T) {
 			for _, id := range drowned {
 				f.dead[id] = f.Now()
 			}
-			f.run(d, func() { f.watcher.WatchSilence(f.Sub) })
+			f.run(d, func() { f.watcher.WatchSilence(f.Sub.Index) })
 			return len(f.Sub.Alarms.Latest(api.Silence).Asks)
 		}
 		f.run(3*time.Minute, func() {})

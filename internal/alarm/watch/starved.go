@@ -2,8 +2,8 @@ package watch
 
 import (
 	"example.com/levee/api"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/proto/steady"
-	"example.com/levee/internal/shard/view"
 )
 
 // A machine that is short of CPU may also run storage nodes, or the simulated field. Those then lose reports and digests
@@ -36,7 +36,7 @@ func (w *Watcher) starvedLately() bool {
 }
 
 // mayBeStarvedOut reports whether that can account for a silence. Minutes of it on a clear path are too many, or a lasting overload would hide a breach.
-func (w *Watcher) mayBeStarvedOut(sub *view.Subregion, sensor api.Sensor) bool {
+func (w *Watcher) mayBeStarvedOut(sub *watched.Subregion, sensor api.Sensor) bool {
 	heardLately := sensor.LastHeard != nil && w.clock.Date().UTC().Sub(sensor.LastHeard.UTC()) < relayRecovery
-	return w.starvedLately() && (heardLately || w.clock.Now() < w.states.Of(sub).silence.clearFrom.Add(relayRecovery))
+	return w.starvedLately() && (heardLately || w.clock.Now() < w.states.of(sub).silence.clearFrom.Add(relayRecovery))
 }

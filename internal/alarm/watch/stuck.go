@@ -8,9 +8,9 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/shard/view"
 )
 
 // A subregion may be catching up for stuckAfter out of stuckWithin before that is an incident.
@@ -50,11 +50,12 @@ func stuckCause(control int) string { return fmt.Sprintf("catching up at control
 
 // WatchStuck raises an alarm for a subregion whose node answers, but which stays
 // unavailable all the same. After an outage or a cut, it keeps that alarm open instead.
-func (w *Watcher) WatchStuck(sub *view.Subregion) {
-	now, facts, spell := w.clock.Now(), w.sampledFacts(sub), &w.states.Of(sub).catchingUp
+func (w *Watcher) WatchStuck(s int) {
+	sub := w.layout.Subregion(s)
+	now, facts, spell := w.clock.Now(), w.sampledFacts(sub), &w.states.of(sub).catchingUp
 	date := w.clock.Date()
-	reason := availability.Of(w.plan, sub.Index, facts, availability.Window{From: date, To: date, Watermark: view.WatermarkAt(w.plan, date)})
-	open, cause := sub.OpenOutage(), stuckCause(w.index)
+	reason := availability.Of(w.plan, sub.Index, facts, availability.Window{From: date, To: date, Watermark: w.plan.WatermarkAt(date)})
+	open, cause := sub.Alarms.OpenOutage(), stuckCause(w.index)
 	if !w.process.Ready() || !w.sees(sub) && (open == nil || w.host.KnownToBePoor()) {
 		return
 	}
@@ -66,7 +67,7 @@ func (w *Watcher) WatchStuck(sub *view.Subregion) {
 		w.endStuck(sub, open)
 		return
 	}
-	if now.Sub(spell.last) >= view.UpAfter {
+	if now.Sub(spell.last) >= watched.UpAfter {
 		spell.begin(now)
 	}
 	spell.last = now
@@ -80,7 +81,7 @@ func (w *Watcher) WatchStuck(sub *view.Subregion) {
 		spell.fitful, spell.afterStart = true, len(spell.earlier) == 1 && spell.earlier[0].From == spell.firstLook
 		w.office.Raise(sub, alarm.Finding{Kind: api.NodeDown, Cause: cause, Extent: alarm.Extent{Level: levelImpaired},
 			Reason: fmt.Sprintf("Subregion %d keeps becoming unavailable, for over a minute in all: %s.", sub.Index, why)})
-	case open != nil && (lasted >= view.DownAfter || open.Kind == alarm.Isolation):
+	case open != nil && (lasted >= watched.DownAfter || open.Kind == alarm.Isolation):
 		if open.Kind == alarm.Isolation {
 			why += fmt.Sprintf(". Control process %d has yet to catch up", w.index)
 		}
@@ -90,15 +91,15 @@ func (w *Watcher) WatchStuck(sub *view.Subregion) {
 }
 
 // endStuck ends this process's cause once it has caught up, and that of a replica which is down or removed.
-func (w *Watcher) endStuck(sub *view.Subregion, open *alarm.Episode) {
-	steady, last := w.steadyAfter(open), w.states.Of(sub).catchingUp.last
-	if w.states.Of(sub).catchingUp.fitful {
-		steady, last = steadyMost, max(last, w.states.Of(sub).faltering.last)
+func (w *Watcher) endStuck(sub *watched.Subregion, open *alarm.Episode) {
+	steady, last := w.steadyAfter(open), w.states.of(sub).catchingUp.last
+	if w.states.of(sub).catchingUp.fitful {
+		steady, last = steadyMost, max(last, w.states.of(sub).faltering.last)
 		w.restateFitful(sub, last)
 	}
 	for _, control := range w.plan.EverIn(w.plan.Serves(w.index)) {
 		other := w.controls[control]
-		if !w.plan.HasControl(control) || control == w.index && w.clock.Now().Sub(last) >= steady || other != nil && other.outFor(w.clock.Now(), view.DownAfter) {
+		if !w.plan.HasControl(control) || control == w.index && w.clock.Now().Sub(last) >= steady || other != nil && other.outFor(w.clock.Now(), watched.DownAfter) {
 			w.office.End(sub, api.NodeDown, stuckCause(control))
 			w.office.End(sub, alarm.Isolation, stuckCause(control))
 		}
@@ -106,10 +107,10 @@ func (w *Watcher) endStuck(sub *view.Subregion, open *alarm.Episode) {
 }
 
 // restateFitful takes back an alarm's word that the subregion is unavailable, once its last spell is over.
-func (w *Watcher) restateFitful(sub *view.Subregion, lastSpell roster.Time) {
+func (w *Watcher) restateFitful(sub *watched.Subregion, lastSpell roster.Time) {
 	cause := stuckCause(w.index)
 	open := sub.Alarms.Standing(api.NodeDown, cause)
-	if open == nil || !w.states.Of(sub).health.well || w.clock.Now().Sub(lastSpell) <= view.UpAfter {
+	if open == nil || !w.states.of(sub).health.well || w.clock.Now().Sub(lastSpell) <= watched.UpAfter {
 		return
 	}
 	if said := open.LastRaise(cause); said.Level > 0 || said.Sequel { // that of a faltering node says no such thing

@@ -4,14 +4,14 @@ import (
 	"cmp"
 	"time"
 
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/shard/view"
 )
 
 // A clear holds until its trouble is seen to end. If every replica is paused or cut off at once, a trouble can end and
 // come back unseen. So after a break, a process finds its cleared troubles anew, unless a replica has watched throughout.
 
-// vigil is how a process has watched its storage nodes. A break of less than view.UpAfter hides no end of a trouble, and does not count.
+// vigil is how a process has watched its storage nodes. A break of less than watched.UpAfter hides no end of a trouble, and does not count.
 type vigil struct {
 	// The present spell began at since, whose date is sinceOn, and has lasted until last.
 	since, sinceOn, last roster.Time
@@ -21,7 +21,7 @@ type vigil struct {
 
 // Watched returns for how long the process has watched without a break.
 func (w *Watcher) Watched() time.Duration {
-	if now := w.clock.Now(); now.Sub(w.vigil.last) < view.UpAfter {
+	if now := w.clock.Now(); now.Sub(w.vigil.last) < watched.UpAfter {
 		return now.Sub(w.vigil.since)
 	}
 	return 0
@@ -33,10 +33,10 @@ func (w *Watcher) keepVigil() {
 	if !w.process.Ready() || w.process.Isolated() {
 		return
 	}
-	if now.Sub(v.last) >= view.UpAfter {
+	if now.Sub(v.last) >= watched.UpAfter {
 		v.since, v.sinceOn, v.missedFrom = now, w.clock.Date(), cmp.Or(v.missedFrom, v.last)
 	}
-	if v.last = now; v.missedFrom == 0 || now.Sub(v.since) < view.SettleAfter { // its replicas need time to be heard again
+	if v.last = now; v.missedFrom == 0 || now.Sub(v.since) < watched.SettleAfter { // its replicas need time to be heard again
 		return
 	}
 	if !w.host.ReplicaWatched(now.Sub(v.missedFrom)) {

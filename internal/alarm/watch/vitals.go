@@ -6,9 +6,9 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/platform/lazy"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/shard/view"
 )
 
 // plainVersion keeps a captured node's text out of terminals and metric labels.
@@ -28,8 +28,8 @@ func (w *Watcher) TakeVitals(from message.Addr, v api.Vitals) {
 }
 
 // forgetEarlierStart keeps a cleared disk trouble from standing for one that a node has after a restart, which may be new.
-func (w *Watcher) forgetEarlierStart(sub *view.Subregion) {
-	if state, node := w.states.Of(sub), sub.Primary(); state.restartsAtVitals != node.Restarts() {
+func (w *Watcher) forgetEarlierStart(sub *watched.Subregion) {
+	if state, node := w.states.of(sub), sub.Primary(); state.restartsAtVitals != node.Restarts() {
 		state.restartsAtVitals = node.Restarts()
 		sub.Alarms.Forget(api.Disk, node.Addr().String()+" ")
 	}
@@ -64,7 +64,7 @@ func (w *Watcher) WatchDisks() {
 const mostDamages = 8
 
 // watchDisk puts no figure in a reason, so that a node cannot fill the office log by varying one.
-func (w *Watcher) watchDisk(keeper *view.Subregion, who message.Addr) {
+func (w *Watcher) watchDisk(keeper *watched.Subregion, who message.Addr) {
 	v, known := w.vitals[who]
 	if !known || !w.process.Ready() {
 		return
@@ -95,7 +95,7 @@ func (w *Watcher) watchDisk(keeper *view.Subregion, who message.Addr) {
 	watch("salvage", v.SalvageFile, !v.SalvageFile,
 		"At the upgrade, %s had readings of a lost network that were in no log: give its machine's storage-N.salvage to `levee import`, then remove that file.")
 	if who.Role == message.Control {
-		frozen := w.awaitedBeats >= int(frozenAfter/view.Heartbeat)
+		frozen := w.awaitedBeats >= int(frozenAfter/watched.Heartbeat)
 		watch("frozen", frozen, !frozen, "The disk of %s has stopped taking writes, so the process can confirm no action, and will stop answering: check that disk.")
 	}
 }

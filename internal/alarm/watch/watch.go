@@ -7,27 +7,28 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/alarm/danger"
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
-	"example.com/levee/internal/shard/detect"
-	"example.com/levee/internal/shard/view"
 )
 
 // Host is what a Watcher needs of its process.
 type Host interface {
 	// Condition returns what the latest replies say of a subregion's storage, leaving out claims of a moment.
-	Condition(*view.Subregion) availability.Reason
+	Condition(s int) availability.Reason
 	// Facts returns all that bears on its availability.
-	Facts(*view.Subregion) availability.Facts
+	Facts(s int) availability.Facts
 	// Judges reports whether its readings are held against the danger rules yet, and whether only the present is.
-	Judges(*view.Subregion) (judges, presentOnly bool)
+	Judges(s int) (judges, presentOnly bool)
 	// ReadFrom returns the period from which on no segment that bears on the danger in a subregion is still to come.
 	ReadFrom(s int) roster.Period
-	HasLostSegments(*view.Subregion) bool
+	HasLostSegments(s int) bool
+	// LossesExcused reports whether the detector finds too many alarming readings lost there, but only by counting what its node's trouble excuses.
+	LossesExcused(s int) bool
 	// Checkpoint saves the ledger.
 	Checkpoint()
 	// PeerHeardAt returns when another control process was last heard on a link, or 0.
@@ -40,7 +41,7 @@ type Host interface {
 	// SeenBetter reports whether a late replica, whose probes do better, still says that a storage node answers it.
 	SeenBetter(s int) bool
 	// LostInView reports whether a storage node has answered since the process last started, woke or was cut off, and then long not.
-	LostInView(*view.Subregion) bool
+	LostInView(s int) bool
 	// SeemsLossy reports whether the process's replicas are late or silent, and it loses many probes of the nodes that answer.
 	SeemsLossy() bool
 	// LimpsAt returns where a replica stands, if it is known to be limping, and otherwise nothing.
@@ -49,32 +50,21 @@ type Host interface {
 	OtherRelease(message.Addr) string
 }
 
-// Office files its alarms.
-type Office interface {
-	AwaitedSync() uint64
-	Raise(*view.Subregion, alarm.Finding)
-	End(sub *view.Subregion, kind api.AlarmKind, cause string)
-	EndAfter(sub *view.Subregion, kind api.AlarmKind, cause string, hold time.Duration)
-	RecordEvent(*view.Subregion, *alarm.Event)
-	RestoredBefore(roster.Time) roster.Time
-}
-
 // Watcher raises and ends the alarms about processes, sensors and floods.
 type Watcher struct {
 	plan      *roster.Plan
 	index     int
-	clock     view.Clock
-	process   view.Process
-	layout    *view.Layout
+	clock     watched.Clock
+	process   watched.Process
+	layout    *watched.Layout
 	ledger    *ledger.Ledger
 	revisions *revision.Book
-	detector  *detect.Detector
-	office    Office
+	office    watched.Office
 	host      Host
 
 	census     *census
 	danger     dangerMonitor
-	states     view.Table[subregionState]
+	states     states
 	starvation starvation
 	vigil      vigil
 	// reported is the ledger's NewestReported, which is too costly to ask for each subregion. It last changed at reportedAt, and is good until reportedUntil.
@@ -102,23 +92,31 @@ type subregionState struct {
 	restartsAtVitals int
 }
 
+// states has one for each followed subregion.
+type states struct {
+	first int
+	all   []subregionState
+}
+
+func (t states) of(sub *watched.Subregion) *subregionState { return &t.all[sub.Index-t.first] }
+
 // New returns a watcher. It is given the danger rules with which the network began.
-func New(e view.Env, detector *detect.Detector, rules *danger.Book, o Office, host Host) *Watcher {
-	w := &Watcher{plan: e.Plan, index: e.Index, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger, revisions: e.Revisions, detector: detector,
-		office: o, host: host, states: view.NewTable[subregionState](e.Layout), vitals: map[message.Addr]api.Vitals{}, controls: map[int]*controlHealth{}}
+func New(e watched.Env, rules *danger.Book, host Host) *Watcher {
+	w := &Watcher{plan: e.Plan, index: e.Index, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger, revisions: e.Revisions,
+		office: e.Office, host: host, states: states{e.Layout.Followed.First, make([]subregionState, e.Layout.Followed.Len())}, vitals: map[message.Addr]api.Vitals{}, controls: map[int]*controlHealth{}}
 	w.census = newCensus(e.Plan, e.Ledger)
 	w.danger = dangerMonitor{timing: timing{e.Plan}, ledger: e.Ledger, census: w.census, owned: e.Layout.Owned, reviews: make([]review, e.Layout.Owned.Len()),
 		judge:    newDangerJudge(e.Plan, e.Ledger, e.Layout.Owned, e.Layout.Followed),
 		rules:    rulebook{plan: e.Plan, revisions: e.Revisions, editions: []edition{{Book: rules}}, retrials: retrials{disk: e.Disk, checkpoint: host.Checkpoint}},
 		readFrom: host.ReadFrom, now: e.Clock.Now,
 		logOf:  func(s int) *alarm.Log { return e.Layout.Subregion(s).Alarms },
-		record: func(s int, ev *alarm.Event) { o.RecordEvent(e.Layout.Subregion(s), ev) }}
+		record: func(s int, ev *alarm.Event) { e.Office.RecordEvent(e.Layout.Subregion(s), ev) }}
 	return w
 }
 
 // sampledFacts is the host's Facts, with its Condition.
-func (w *Watcher) sampledFacts(sub *view.Subregion) availability.Facts {
-	facts := w.host.Facts(sub)
-	facts.Storage = w.host.Condition(sub)
+func (w *Watcher) sampledFacts(sub *watched.Subregion) availability.Facts {
+	facts := w.host.Facts(sub.Index)
+	facts.Storage = w.host.Condition(sub.Index)
 	return facts
 }

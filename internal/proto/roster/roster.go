@@ -213,5 +213,12 @@ func (p *Plan) PeriodAt(t Time) Period {
 // TimeOf returns when the slot's reading is taken.
 func (p *Plan) TimeOf(s Slot) Time { return p.PeriodStart(s.Period).Add(p.Phase(s.Sensor)) }
 
+// WatermarkAt returns the time up to which answers account for every slot. It
+// follows from the control center's clock alone.
+func (p *Plan) WatermarkAt(now Time) Time {
+	t := now.Add(-p.Lag)
+	return t - t%Time(time.Millisecond)
+}
+
 // LastDue returns the sensor's latest period due at or before t, or -1.
 func (p *Plan) LastDue(id SensorID, t Time) Period { return p.PeriodAt(t.Add(-p.Phase(id))) }

@@ -36,7 +36,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.Notes = local.New(env, n.Origin, host{n}, n.office.Sync)
 	n.revoker = office.NewRevoker(n.office, host{n})
 	n.auditor = audit.New(env, random, n.office, host{n})
-	n.watcher = watch.New(env, detector, rules, n.office, host{n})
+	n.watcher = watch.New(env.Watched(n.office), rules, host{n})
 	n.history = history.New(env, random, n.office, n.auditor, n.watcher, host{n})
 	n.prover = prove.New(env, &n.mu, n.revoker, n.history, n.auditor)
 	n.savings = local.NewSavings(env, func(s int) *catchup.Ration { return n.layout.subregion(s).holders[0].data.Ration })

@@ -54,7 +54,7 @@ func (n *Node) saveLedger() (aside func(), more bool) {
 }
 
 func (n *Node) watchLosses() (aside func(), more bool) {
-	n.watcher.WatchLosses()
+	n.recordLosses()
 	for _, node := range n.layout.nodes {
 		node.faltered = false
 	}

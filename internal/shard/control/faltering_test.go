@@ -9,13 +9,12 @@ import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/shard/view"
 )
 
 // faltersEvery returns a heartbeat's watch, in which the primary has a mishap every so many seconds, and recovers at once.
-func (r *rig) faltersEvery(seconds int, mishap func(*rig)) func(*view.Subregion) {
+func (r *rig) faltersEvery(seconds int, mishap func(*rig)) func(s int) {
 	second := 0
-	return func(*view.Subregion) {
+	return func(s int) {
 		sub := r.sub
 		if second++; second%seconds == 0 {
 			mishap(r)
@@ -24,9 +23,9 @@ func (r *rig) faltersEvery(seconds int, mishap func(*rig)) func(*view.Subregion)
 		r.status(2, message.Status{})
 		r.auditedTo(sub, r.now())
 		sub.holders[0].lagging = lagged
-		r.watcher.WatchNode(sub.view)
+		r.watcher.WatchNode(s)
 		sub.holders[0].lagging = false
-		r.watcher.WatchStuck(sub.view)
+		r.watcher.WatchStuck(s)
 		r.watchLosses()
 	}
 }
@@ -83,7 +82,7 @@ func TestAFewRestartsHaveAnAlarmIfItIsAlarmingReadingsThatTheyTake(t *testing.T)
 				r.primary.incarnation++
 				restarts++
 			}
-			watch(r.sub.view)
+			watch(r.sub.index)
 		}
 		return r, drops, restarts
 	}
@@ -106,7 +105,7 @@ func TestALastingFaultAsksAgainUnderAnAlarmForFaltering(t *testing.T) {
 	for range 30 {
 		r.after(heartbeat)
 		r.status(2, message.Status{Trouble: message.DiskStalled})
-		r.watcher.WatchNode(r.sub.view)
+		r.watcher.WatchNode(r.sub.index)
 	}
 	if all := r.sub.alarms.Episodes(); len(all) != 1 || len(all[0].Asks) != 2 {
 		t.Errorf("the episodes are %+v", all)
@@ -119,7 +118,7 @@ func TestTheTenthRestartInTenMinutesOpensAnAlarm(t *testing.T) {
 		"plainly": restart,
 		"after it was given up": func(r *rig) {
 			r.links.markDown(r.primary)
-			r.watcher.WatchNode(r.sub.view)
+			r.watcher.WatchNode(r.sub.index)
 			r.watchLosses()
 			restart(r)
 		},

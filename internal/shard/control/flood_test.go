@@ -326,6 +326,6 @@ func TestAProcessJustBackFromAPauseNeitherEndsNorRestatesADanger(t *testing.T) {
 
 // watchDanger judges a subregion's present, and as much of the past as is due.
 func (r *rig) watchDanger(sub *view.Subregion) {
-	r.watcher.WatchDanger(sub, 0)
+	r.watcher.WatchDanger(sub.Index, 0)
 	parttest.Finish(r.watcher.JudgeDanger)
 }

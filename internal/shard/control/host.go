@@ -21,17 +21,19 @@ func (h host) own(sub *view.Subregion) *subregion { return h.n.layout.subregion(
 
 // For package watch.
 
-func (h host) Condition(sub *view.Subregion) availability.Reason {
-	return h.n.assessor.sampled(h.own(sub))
+func (h host) Condition(s int) availability.Reason {
+	return h.n.assessor.sampled(h.n.layout.subregion(s))
 }
-func (h host) Facts(sub *view.Subregion) availability.Facts { return h.n.assessor.facts(h.own(sub)) }
-func (h host) Judges(sub *view.Subregion) (bool, bool)      { return h.n.startup.judges(h.own(sub)) }
-func (h host) ReadFrom(s int) roster.Period                 { return h.n.history.ReadFrom(s) }
-func (h host) Checkpoint()                                  { h.n.reader.checkpoint() }
-func (h host) OtherRelease(who message.Addr) string         { return h.n.OtherRelease(who) }
+func (h host) Facts(s int) availability.Facts       { return h.n.assessor.facts(h.n.layout.subregion(s)) }
+func (h host) Judges(s int) (bool, bool)            { return h.n.startup.judges(h.n.layout.subregion(s)) }
+func (h host) ReadFrom(s int) roster.Period         { return h.n.history.ReadFrom(s) }
+func (h host) Checkpoint()                          { h.n.reader.checkpoint() }
+func (h host) OtherRelease(who message.Addr) string { return h.n.OtherRelease(who) }
 
-func (h host) HasLostSegments(sub *view.Subregion) bool {
-	return len(h.n.history.Catalog().Lost(sub.Index)) > 0
+func (h host) LossesExcused(s int) bool { return h.n.reader.detector.Excused(s) }
+
+func (h host) HasLostSegments(s int) bool {
+	return len(h.n.history.Catalog().Lost(s)) > 0
 }
 
 func (h host) PeerHeardAt(index int) steady.Time {

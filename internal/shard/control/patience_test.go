@@ -315,11 +315,11 @@ func TestAClaimTimedForTheHeartbeatStopsNoAuditButOneThatStandsDoes(t *testing.T
 	if got := r.assessor.condition(r.sub); got != availability.LogUnread {
 		t.Fatalf("an answer does not heed the claim at once: %v", got)
 	}
-	if r.tendSubregion(r.sub); len(r.asked()) == 0 || (host{r.Node}).Condition(r.sub.view) != availability.Available {
+	if r.tendSubregion(r.sub); len(r.asked()) == 0 || (host{r.Node}).Condition(r.sub.index) != availability.Available {
 		t.Error("a moment's claim costs a heartbeat")
 	}
 	r.after(heartbeat)
-	if r.tendSubregion(r.sub); (host{r.Node}).Condition(r.sub.view) != availability.LogUnread {
+	if r.tendSubregion(r.sub); (host{r.Node}).Condition(r.sub.index) != availability.LogUnread {
 		t.Error("a claim that has stood for a heartbeat is passed over")
 	}
 }

@@ -224,9 +224,9 @@ func (n *Node) tendSubregion(sub *subregion) {
 	// An added subregion gets as long to settle as a new network.
 	begun := n.clock.Now().Add(-view.SettleAfter) >= sub.holders[0].node.added
 	if begun {
-		n.watcher.WatchNode(sub.view)
+		n.watcher.WatchNode(sub.index)
 	}
-	n.watcher.WatchAudible(sub.view)
+	n.watcher.WatchAudible(sub.index)
 	n.history.Expire(sub.view, n.history.Agreed())
 	n.history.Tend(sub.view)
 	n.pinner.tend(n.clock.Now(), sub)
@@ -237,15 +237,15 @@ func (n *Node) tendSubregion(sub *subregion) {
 		return
 	}
 	n.office.RecordPlaces(sub.view, n.history.Agreed())
-	n.watcher.WatchDates(sub.view)
+	n.watcher.WatchDates(sub.index)
 	if begun {
-		n.watcher.WatchStuck(sub.view)
-		n.watcher.WatchIsolation(sub.view)
+		n.watcher.WatchStuck(sub.index)
+		n.watcher.WatchIsolation(sub.index)
 	}
 	if sub == n.layout.keeper() && n.Plan.Replicas == 1 {
 		n.watcher.WatchControl(n.Index, true) // a replica that has been removed may have left an alarm about this one
 	}
-	n.watcher.WatchDanger(sub.view, n.schedule.beat/beats)
+	n.watcher.WatchDanger(sub.index, n.schedule.beat/beats)
 	n.judgeSoon()
 	// An impaired node is audited too, so that it is fit the moment it recovers.
 	state := n.assessor.sampled(sub).State()
@@ -254,7 +254,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 		n.auditor.Challenge(sub.view, n.Watermark(n.clock.Date()))
 	}
 	if n.startup.Awake() && !n.watcher.AheadOfSensors() && !n.peers.knownToBePoor() { // or the silence may be its own lag
-		n.watcher.WatchSilence(sub.view)
+		n.watcher.WatchSilence(sub.index)
 	}
 }
 

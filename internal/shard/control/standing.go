@@ -118,8 +118,8 @@ func (h host) SeenBetter(s int) bool {
 	})
 }
 
-func (h host) LostInView(sub *view.Subregion) bool {
-	return h.n.startup.lostInView(h.own(sub).holders[0].node)
+func (h host) LostInView(s int) bool {
+	return h.n.startup.lostInView(h.n.layout.subregion(s).holders[0].node)
 }
 
 func (h host) ReplicaReachesNodes() bool {

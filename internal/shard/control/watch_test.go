@@ -22,9 +22,9 @@ func (r *rig) stands(kind api.AlarmKind) bool {
 }
 
 // until watches subregion 2 once a second, and returns how long its alarm takes to open or close, or -1.
-func (r *rig) until(kind api.AlarmKind, open bool, watch func(*view.Subregion)) int {
+func (r *rig) until(kind api.AlarmKind, open bool, watch func(s int)) int {
 	for seconds := range 700 {
-		watch(r.sub.view)
+		watch(r.sub.index)
 		if r.stands(kind) == open {
 			return seconds
 		}
@@ -48,13 +48,13 @@ func TestANodesAlarmOpensAndClosesFiveSecondsAfterEachChange(t *testing.T) {
 		if r.primary.trouble == message.RadioQuiet {
 			want += alarm.RadioPatience(r.Plan.AsPlanned(), 2)
 		}
-		r.watcher.WatchNode(r.sub.view)
+		r.watcher.WatchNode(r.sub.index)
 		r.after(want - 1)
-		if r.watcher.WatchNode(r.sub.view); r.stands(api.NodeDown) {
+		if r.watcher.WatchNode(r.sub.index); r.stands(api.NodeDown) {
 			t.Errorf("%s: it opens within %v", name, want)
 		}
 		r.after(1)
-		if r.watcher.WatchNode(r.sub.view); !r.stands(api.NodeDown) || r.sub.alarms.Latest(api.NodeDown).Standing[0].Level != tc.level {
+		if r.watcher.WatchNode(r.sub.index); !r.stands(api.NodeDown) || r.sub.alarms.Latest(api.NodeDown).Standing[0].Level != tc.level {
 			t.Fatalf("%s: after %v, %+v", name, want, r.Episodes())
 		}
 		r.after(time.Minute)
@@ -72,13 +72,13 @@ func TestOnlyAnUnbrokenMinuteOfCatchingUpIsAnIncident(t *testing.T) {
 	if got := r.until(api.NodeDown, true, r.watcher.WatchNode); got != -1 {
 		t.Errorf("it is called down after %d s", got)
 	}
-	r.watcher.WatchStuck(r.sub.view)
+	r.watcher.WatchStuck(r.sub.index)
 	r.after(50 * time.Second)
 	if got := r.until(api.NodeDown, true, r.watcher.WatchStuck); got != 60 {
 		t.Errorf("it opens after %d s", got)
 	}
 	r.after(4 * time.Second)
-	r.watcher.WatchStuck(r.sub.view)
+	r.watcher.WatchStuck(r.sub.index)
 	*lags, r.primary.down = false, true
 	if got := r.until(api.NodeDown, false, r.watcher.WatchStuck); got != 5 {
 		t.Errorf("it closes after %d s", got)
@@ -103,15 +103,15 @@ func TestSilenceIsJudgedOnlyFromALogThatHasBeenRead(t *testing.T) {
 	r := newFloodRig(t)
 	r.after(time.Minute)
 	r.sub.holders[0].lagging = true
-	if r.watcher.WatchSilence(r.sub.view); r.stands(api.Silence) {
+	if r.watcher.WatchSilence(r.sub.index); r.stands(api.Silence) {
 		t.Error("an unread log is taken for silence")
 	}
 	r.sub.holders[0].lagging = false
-	if r.watcher.WatchSilence(r.sub.view); !r.stands(api.Silence) || r.Maintenance(r.now(), 2) != nil {
+	if r.watcher.WatchSilence(r.sub.index); !r.stands(api.Silence) || r.Maintenance(r.now(), 2) != nil {
 		t.Fatalf("a minute of silence gives %+v", r.Episodes())
 	}
 	r.after(time.Minute)
-	r.watcher.WatchSilence(r.sub.view)
+	r.watcher.WatchSilence(r.sub.index)
 	for _, back := range []roster.Period{4, 3, 2, 1} {
 		r.allReport(r.Plan.LastDue(29, r.now()) + 1 - back)
 	}
@@ -127,11 +127,11 @@ func TestTheDetectorsFindingOpensAndClosesAnAlarm(t *testing.T) {
 		alarms bool
 	}{
 		"its node is well":  {func(*rig) {}, true},
-		"its node is not":   {func(r *rig) { r.sub.holders[0].lagging = true; r.watcher.WatchNode(r.sub.view) }, false},
+		"its node is not":   {func(r *rig) { r.sub.holders[0].lagging = true; r.watcher.WatchNode(r.sub.index) }, false},
 		"its node faltered": {func(r *rig) { r.primary.faltered = true }, false},
 	} {
 		r := newRig(t, func(c *roster.Config) { c.Sensors = slices.Repeat([]int{200}, 5) })
-		r.watcher.WatchNode(r.sub.view)
+		r.watcher.WatchNode(r.sub.index)
 		for p := roster.Period(60); p < 66; p++ {
 			r.at(r.Plan.PeriodStart(p+1) - 1)
 			for _, id := range r.Plan.Members(2)[:200] {
@@ -188,7 +188,7 @@ func TestIsolationIsRaisedOnlyWhereANodeIsOutAndHasNoAlarm(t *testing.T) {
 		raised bool
 	}{
 		"its node is out":     {func(*rig) {}, true},
-		"its node is well":    {func(r *rig) { r.watcher.WatchNode(r.sub.view) }, false},
+		"its node is well":    {func(r *rig) { r.watcher.WatchNode(r.sub.index) }, false},
 		"it has just started": {func(r *rig) { r.startup.began = r.steady().Add(1 - view.SettleAfter) }, false},
 		"it has settled":      {func(r *rig) { r.startup.began = r.steady().Add(-view.SettleAfter) }, true},
 		"its node's alarm":    {func(r *rig) { r.office.Raise(r.sub.view, alarm.Finding{Kind: api.NodeDown}) }, false},
@@ -196,7 +196,7 @@ func TestIsolationIsRaisedOnlyWhereANodeIsOutAndHasNoAlarm(t *testing.T) {
 		r := newRig(t)
 		r.probes.isolated.Store(true)
 		tc.edit(r)
-		if r.watcher.WatchIsolation(r.sub.view); (r.sub.alarms.Standing(alarm.Isolation, "") != nil) != tc.raised {
+		if r.watcher.WatchIsolation(r.sub.index); (r.sub.alarms.Standing(alarm.Isolation, "") != nil) != tc.raised {
 			t.Errorf("%s: %+v", name, r.Episodes())
 		}
 	}
@@ -261,7 +261,7 @@ func TestWhatAProcessKnewBeforeATroubleEndsNoClearOfIt(t *testing.T) {
 }
 
 func TestASensorThatWasNeverHeardGivesNoPlace(t *testing.T) {
-	if km := view.LastHeardAt([]api.Sensor{{X: 100}, {X: 700, LastHeard: new(roster.Time(1).Stamp())}}); km.From != 0.7 || km.To != 0.7 {
+	if km := alarm.LastHeardAt([]api.Sensor{{X: 100}, {X: 700, LastHeard: new(roster.Time(1).Stamp())}}); km.From != 0.7 || km.To != 0.7 {
 		t.Errorf("they are at km %v", km)
 	}
 }
@@ -272,7 +272,7 @@ func TestIsolationThatTheOtherReplicaRaisedIsNotRaisedAgain(t *testing.T) {
 	r.office.Record(r.sub.view, office.Record{Event: &alarm.Event{At: r.now(), Step: alarm.Raise, Finding: alarm.Finding{Kind: alarm.Isolation}}}, nil)
 	for range 10 {
 		r.after(time.Minute)
-		r.watcher.WatchIsolation(r.sub.view)
+		r.watcher.WatchIsolation(r.sub.index)
 	}
 	if len(r.records()) != 1 {
 		t.Errorf("there are %d records", len(r.records()))

@@ -109,7 +109,7 @@ func (x *expirer) wideOutage() bool {
 
 // isOut reports whether a subregion has an outage's alarm. A node that only hears no sensor is not out.
 func (x *expirer) isOut(sub *view.Subregion) bool {
-	return sub.OpenOutage() != nil && !x.watcher.RadioCut(sub)
+	return sub.Alarms.OpenOutage() != nil && !x.watcher.RadioCut(sub.Index)
 }
 
 // longestExcuse is for how long an outage's alarm may stand for the disks that fill because of it.

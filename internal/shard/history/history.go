@@ -70,7 +70,7 @@ type Auditor interface {
 type Watcher interface {
 	LongestWindow(s int) time.Duration
 	BacklogAt(s int) roster.Time
-	RadioCut(*view.Subregion) bool
+	RadioCut(s int) bool
 }
 
 // History joins the catalog of segments to the ledger, the logs and the alarms.

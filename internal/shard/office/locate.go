@@ -7,7 +7,6 @@ import (
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/shard/view"
 )
 
 // placeSuspects gives an event the place at which the sensors that it suspects
@@ -20,7 +19,7 @@ func (o *Office) placeSuspects(s int, e *alarm.Event) {
 		if !o.plan.Widen(o.layout.Owned, o.plan.Reach).Contains(home) {
 			continue
 		}
-		e.KM = e.KM.Join(view.LastHeardAt(slices.DeleteFunc(o.ledger.Sensors(home, o.clock.Now()), func(o api.Sensor) bool {
+		e.KM = e.KM.Join(alarm.LastHeardAt(slices.DeleteFunc(o.ledger.Sensors(home, o.clock.Now()), func(o api.Sensor) bool {
 			name := message.SensorName(roster.SensorID(o.Sensor))
 			return !slices.Contains(e.Suspects, name) && !slices.Contains(e.Proven, name)
 		})))

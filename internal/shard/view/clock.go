@@ -40,9 +40,5 @@ type Moment struct {
 	Steady steady.Time
 }
 
-// WatermarkAt returns the time up to which answers account for every slot. It
-// follows from the control center's clock alone.
-func WatermarkAt(plan *roster.Plan, now roster.Time) roster.Time {
-	t := now.Add(-plan.Lag)
-	return t - t%roster.Time(time.Millisecond)
-}
+// WatermarkAt is the plan's.
+func WatermarkAt(plan *roster.Plan, now roster.Time) roster.Time { return plan.WatermarkAt(now) }

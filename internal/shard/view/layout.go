@@ -3,7 +3,6 @@ package view
 import (
 	"slices"
 
-	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -50,16 +49,6 @@ type Subregion struct {
 
 // Primary returns the subregion's own storage node.
 func (sub *Subregion) Primary() Node { return sub.Holders[0].Node() }
-
-// OpenOutage returns the open episode of a subregion's node, or else of a cut from it, or nil.
-func (sub *Subregion) OpenOutage() *alarm.Episode {
-	for _, kind := range []api.AlarmKind{api.NodeDown, alarm.Isolation} {
-		if e := sub.Alarms.Latest(kind); e != nil && e.Open() {
-			return e
-		}
-	}
-	return nil
-}
 
 // Table has one part's state for each followed subregion.
 type Table[T any] struct {

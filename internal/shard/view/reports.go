@@ -1,9 +1,6 @@
 package view
 
 import (
-	"math"
-
-	"example.com/levee/api"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
@@ -43,15 +40,4 @@ func SlotsIn(plan *roster.Plan, b *signedlog.Batch) []roster.Slot {
 		}
 	}
 	return slots
-}
-
-// LastHeardAt returns the length of levee in which some sensors were last heard.
-func LastHeardAt(sensors []api.Sensor) (km api.KMRange) {
-	for _, s := range sensors {
-		if s.LastHeard != nil {
-			at := math.Round(s.X) / 1000
-			km = km.Join(api.KMRange{From: at, To: at})
-		}
-	}
-	return km
 }

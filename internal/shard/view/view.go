@@ -8,8 +8,8 @@ package view
 import (
 	"crypto/ed25519"
 	"log/slog"
-	"time"
 
+	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
@@ -21,17 +21,12 @@ import (
 )
 
 const (
-	// Heartbeat is how often each node and subregion is looked after.
-	Heartbeat = time.Second
-	// SettleAfter is how long after a start, of the process or the network,
-	// trouble is not yet an incident.
-	SettleAfter = 15 * time.Second
-	// Trouble must last for DownAfter before it is an incident, and be gone for
-	// UpAfter before that is over, so that a slow node does not chatter.
-	DownAfter = 5 * time.Second
-	UpAfter   = 5 * time.Second
-	// TurnPatience is how long a process waits for each replica that reopens before it, unless that would leave none running.
-	TurnPatience = 20 * time.Second
+	// These are the watcher's times, which the other parts go by too.
+	Heartbeat    = watched.Heartbeat
+	SettleAfter  = watched.SettleAfter
+	DownAfter    = watched.DownAfter
+	UpAfter      = watched.UpAfter
+	TurnPatience = watched.TurnPatience
 	// DetectorCause is the cause of alarms that rest on statistics.
 	DetectorCause = "losses"
 )
@@ -57,18 +52,7 @@ type Env struct {
 
 // Process says whether a control process has caught up, and for how long it has had a clear view.
 type Process interface {
-	// Ready reports whether it has caught up since it started. It needs no lock.
-	Ready() bool
-	// Isolated reports whether it cannot reach most of its storage nodes. It needs no lock.
-	Isolated() bool
-	// Awake reports whether it has been watching a running network for a while, however little of that it can reach.
-	Awake() bool
-	// Settled is Awake, if it has also reached most of its storage nodes for as long.
-	Settled() bool
-	// Age returns how long both it and the network have been running.
-	Age() time.Duration
+	watched.Process
 	// Began returns when it started.
 	Began() steady.Time
-	// HeldUpAt returns when it was last held up, as by a pause.
-	HeldUpAt() roster.Time
 }
