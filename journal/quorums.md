@@ -22,7 +22,8 @@ Where shards have no replicas, they are all the other control processes, as befo
 | A new token | The taker and a storage node, or a partner while storage is out. All processes are told, and the reply names those that were not | 503 |
 | A lock-out, or rules | The taker and a storage node, and then **every shard must hold it** | It is in force where it is known. The command names the shards that lack it, and exits with 3 |
 | The webhook's key | Every process, or all the storage of its shard, as before. A key cannot be taken back, and is rarely fetched | 503 |
-| A change of the plan | [Most shards](#a-change-of-the-plan). For now, still every process and most storage nodes | Status 3 |
+| [A setting](#a-change-of-the-plan) | Every shard must hold it, and most storage nodes | Status 3 |
+| Growth, or a change of replicas | Every process and most storage nodes, as before | Status 3 |
 
 A shard **holds** a revision once it is on the disks of
 
@@ -83,22 +84,27 @@ Two changes of one edition must not both be settled. The voters could be:
 
 | Voters | Why not, or why |
 |---|---|
-| Every process | What there is. If each is up 99.9% of the time, it can be had 95% of the time at 25 shards and 78% at 125, and hardly ever in a storm |
-| Most storage nodes of the network | Two majorities can meet in one node, which may be captured, and a storm takes a third of them |
+| Every process | What there was. If each is up 99.9% of the time, it can be had 95% of the time at 25 shards and 78% at 125, and hardly ever in a storm |
+| Most storage nodes of the network | Two majorities can meet in one node, which may be captured. And a shard that has missed a longer retention goes on deleting |
 | Most control processes | One site has half of them |
-| Most shards, each by "holds" | Chosen. Two majorities meet in a shard, and within it the table above applies |
+| Most shards, each by "holds" | My first choice. But the command could exit with 0 only once every shard held the change, so it gains only a setting that is in force in part |
+| Every shard, by "holds", and most storage nodes | Chosen for settings. Any number of shards may each lack a replica. Two turns meet in every shard, so a captured node hides nothing |
 
-A shard's vote is a write and a read: it holds the claim, and then tells all that one of the quorums in the table knows. The three steps stay, with two changes, since an amendment
-may now lie at a process that the next claim never asks.
+A shard's vote is a write and a read: it holds the root's revisions, and tells all that those disks know. A and B then always meet. A replica that is out asks most of its storage nodes before it deletes anything, so it meets a longer retention too.
 
-1. An amendment is settled only once most shards hold it, and none of them then knows a later claim of its edition. So a later claim either finds the amendment, or stops its settlement.
-2. A setting comes into force when it is settled, and not when it is taken. A shorter retention cannot be undone.
+The three steps stay. But an amendment may now lie at a process that the next claim never asks, which needs three rules:
 
-A shard that has missed a setting runs under the one before, which is safe for all but `retention`: a shard that has missed a *longer* one goes on deleting. So that command exits with 0 only once every shard holds it, like a lock-out.
-So does one that takes subregions from a district, for the shards that have them.
+1. An amendment is settled without some processes only if it is the one unsettled, and its claim is the last that the quorum knows. So a later claim either finds the amendment, or stops that.
+2. Of two rivals that are not settled, that of the later *claim* counts. It used to be the one with the higher number. Its author could then settle it by asking everybody, while the other's was settling too.
+3. Nobody is left out while a claim to grow is open. A process that has reopened under growth cannot go back, while a setting can be displaced.
 
-Growth and a change of replicas also need every process of the shards that they change and of those beside them, since one that missed a growth would call a part `complete` that owes new slots. Two growths
-could give out the same ids, so a shard's vote on growth counts only by A, which rests on no storage node.
-The voters on an edition are the shards of the edition before it, which both rivals share. A claim needs most of each unsettled edition's shards as well, as it does of their storage nodes today.
+In every other case everybody is asked, as before. `TestNoTwoRivalsAreSettledThoughProcessesAreLeftOut` interleaves two operators at random, and passed 12,000 seeds. Its first schedule missed the removal of rule 1, since each operator published its settlement too soon.
+I had also meant a setting to wait for its settlement before it counts. That is not needed: it is still one that an operator has signed, and deleting has its own quorum.
 
-None of this section is built. Until it is, a change needs every process, which is a quorum of this kind too.
+### Not built
+
+Growth should need only the processes of the shards that it changes and of those beside them, since one that missed it would call a part `complete` that owes new slots. The other shards would vote by "holds". That must wait until growth restarts only those.
+Two growths could give out the same ids, so they must also meet on a control disk: both need every process of the last shard.
+The voters on an edition are the shards of the edition before it, which both rivals share.
+
+Taking subregions from a district limits a right. As a setting, it is done only once every shard holds it, like a lock-out.

@@ -93,6 +93,24 @@ func TestAnOperatorWhoWasOvertakenDisplacesNothing(t *testing.T) {
 	r.awaitComplete()
 }
 
+func TestASettingChangesWhileAReplicaIsDeadAndGrowthDoesNot(t *testing.T) {
+	t.Parallel()
+	_, r := up(t, t.TempDir(), small)
+	r.awaitComplete()
+	r.fault("kill control 0")
+	if said := levee(t, 0, "settings", "set", "retention=60d", "--dir", r.dir); !strings.Contains(said, "Control 0 did not take part") {
+		t.Errorf("it says %s", said)
+	}
+	levee(t, 3, "grow", "--spares", "5", "--dir", r.dir)
+	levee(t, 0, "settings", "set", "remind=2m", "--dir", r.dir)
+	r.fault("kill control 1")
+	r.fault("restart control 0")
+	eventually(t, "the replica has the settings from storage", func() bool {
+		s := r.awaitSettings()
+		return s.Control == 0 && s.Retention == api.Duration(60*24*time.Hour) && s.Edition == 2
+	})
+}
+
 func TestGrowthThatIsKilledIsInForceOrNowhere(t *testing.T) {
 	t.Parallel()
 	supervisor, r := up(t, t.TempDir(), small, "--set", "shard_size=4")

@@ -54,7 +54,7 @@ give it again, 1 error, 2 usage.`,
 		if flags.Changed("sensors") && !flags.Changed("subregions") {
 			return usagef("--sensors is for the subregions that --subregions adds; to add sensors to the others, use --spares")
 		}
-		return amend(cmd, dir, func(r *deploy.Root, now roster.Time) (a roster.Amendment, _ *api.Action, _ error) {
+		return amend(cmd, dir, &deploy.PlanChange{Draft: func(r *deploy.Root, now roster.Time) (a roster.Amendment, _ *api.Action, _ error) {
 			sc, err := cluster.ReadScenario(r.Directory)
 			if err != nil {
 				return a, nil, err
@@ -74,13 +74,13 @@ give it again, 1 error, 2 usage.`,
 			}
 			action, err := amendmentAction(note, api.VerbGrow, r.Plan, next)
 			return a, action, err
-		})
+		}})
 	}
 	return cmd
 }
 
-// amend carries out a change of the plan, and prints the settings.
-func amend(cmd *cobra.Command, dir string, draft func(*deploy.Root, roster.Time) (roster.Amendment, *api.Action, error)) error {
+// amend carries out a change of the plan that has its Draft, and prints the settings.
+func amend(cmd *cobra.Command, dir string, change *deploy.PlanChange) error {
 	d, err := deploy.Open(dir)
 	if err == nil {
 		err = d.CheckRoot()
@@ -88,11 +88,8 @@ func amend(cmd *cobra.Command, dir string, draft func(*deploy.Root, roster.Time)
 	if err != nil {
 		return err
 	}
-	change := deploy.PlanChange{
-		HostChange: deploy.HostChange{Dir: dir, Field: cluster.ReadField, Publish: levelRevisions, Report: reporter(cmd)},
-		Draft:      draft,
-		Local:      func(ctx context.Context, u deploy.Update) error { return cluster.SendShare(ctx, dir, u) },
-	}
+	change.HostChange = deploy.HostChange{Dir: dir, Field: cluster.ReadField, Publish: levelRevisions, Report: reporter(cmd)}
+	change.Local = func(ctx context.Context, u deploy.Update) error { return cluster.SendShare(ctx, dir, u) }
 	if err := change.Apply(cmd.Context()); err != nil {
 		return unfinished(cmd, err)
 	}

@@ -95,7 +95,7 @@ another operator came first, so give it again, 1 error, 2 usage.`,
 		if cmd.Flag("server").Changed {
 			return usagef("a change of settings is signed with the root key, so it needs --dir and not --server")
 		}
-		return amend(cmd, dirOf(cmd), func(r *deploy.Root, now roster.Time) (roster.Amendment, *api.Action, error) {
+		return amend(cmd, dirOf(cmd), &deploy.PlanChange{OnlySettings: true, Draft: func(r *deploy.Root, now roster.Time) (roster.Amendment, *api.Action, error) {
 			a := roster.Amendment{Edition: r.Plan.Edition() + 1}
 			for _, pair := range args {
 				if err := readSetting(&a, r, pair); err != nil {
@@ -116,7 +116,7 @@ another operator came first, so give it again, 1 error, 2 usage.`,
 			}
 			action, err := amendmentAction(note, api.VerbSettings, r.Plan, next)
 			return a, action, err
-		})
+		}})
 	}
 	return cmd
 }

@@ -43,6 +43,8 @@ type PlanChange struct {
 	// Draft returns the amendment and its entry in the operator log, or no entry if the plan is as wanted.
 	// now is by the control center's checked clock.
 	Draft func(r *Root, now roster.Time) (roster.Amendment, *api.Action, error)
+	// OnlySettings says that the draft changes no more than those, so that no process reopens, and one that is out is not waited for.
+	OnlySettings bool
 	// Local gives a network on one machine its Update.
 	Local func(context.Context, Update) error
 
@@ -144,6 +146,7 @@ func (c *PlanChange) carryOut(ctx context.Context, w shareWriter) (err error) {
 	if err := c.tellNeedy(context.WithoutCancel(ctx), w, nil); err != nil && !w.Spread() {
 		return err
 	}
+	reopens := !c.OnlySettings || !w.issuer.book.State().OnlySettingsUnsettled()
 	if w, err = c.settle(ctx, w); err != nil {
 		return err
 	}
@@ -152,7 +155,12 @@ func (c *PlanChange) carryOut(ctx context.Context, w shareWriter) (err error) {
 			return err
 		}
 	}
-	if err := c.awaitControls(ctx, w.Plan, onlyReady); err != nil {
+	if reopens {
+		err = c.awaitControls(ctx, w.Plan, onlyReady)
+	} else {
+		err = c.checkHeld(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	spent, err := c.spent(ctx, w)
@@ -161,6 +169,22 @@ func (c *PlanChange) carryOut(ctx context.Context, w shareWriter) (err error) {
 		err = errors.Join(err, w.refreshShare(h.Name))
 	}
 	return errors.Join(err, files.WriteJSON(w.File(publicFile), w.issuer.public))
+}
+
+// checkHeld returns nil once every shard holds the settings and their settlement, and names the processes that have yet to hear.
+func (c *PlanChange) checkHeld(ctx context.Context) error {
+	_, err := c.revise(func(r *Root) error {
+		voted, err := r.canvass(ctx, quorum{plan: r.Plan, next: r.Plan, edition: r.Plan.Edition(), excuses: func(*revision.State) bool { return true }})
+		if err != nil {
+			return fmt.Errorf("the change is under way, but %w\nOnce that is over, %w", err, ErrUnfinished)
+		}
+		absent := slices.DeleteFunc(r.Plan.ActiveControls(), func(control int) bool { _, heard := voted[control]; return heard })
+		if len(absent) > 0 {
+			c.Report("Control %v did not take part. Each takes the settings from its shard when it is back.", api.Subregions(absent))
+		}
+		return nil
+	})
+	return err
 }
 
 func (w shareWriter) settled() bool {
@@ -173,8 +197,10 @@ func (c *PlanChange) settle(ctx context.Context, w shareWriter) (_ shareWriter, 
 	wanted := w.issuer.book.State().Editions()
 	for !w.settled() {
 		plan := w.Plan
-		if err := c.awaitControls(ctx, plan, anyState); err != nil {
-			return w, err
+		if !w.issuer.book.State().OnlySettingsUnsettled() {
+			if err := c.awaitControls(ctx, plan, anyState); err != nil {
+				return w, err
+			}
 		}
 		if w, err = c.revise(func(r *Root) error {
 			if err := r.settle(ctx, plan, c.now()); !errors.Is(err, revision.ErrOutOfTurn) {

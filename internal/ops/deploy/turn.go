@@ -34,6 +34,8 @@ const (
 type quorum struct {
 	// plan has the control processes. All must answer, but for one that next removes.
 	plan, next *roster.Plan
+	// excuses, if set, says of the revisions whether it is enough that every shard holds them.
+	excuses func(*revision.State) bool
 	// Most storage nodes must agree, of every edition from the last settled one to this. They
 	// remember for control processes that have lost their disks.
 	edition int
@@ -48,6 +50,9 @@ type votes map[int]revision.Vote
 // have it, so a command that is killed leaves none behind that could come into force late.
 func (r *Root) amendInTurn(ctx context.Context, next *roster.Plan, action *api.Action, change revision.Change) error {
 	q := quorum{plan: r.Plan, next: next, edition: r.Plan.Edition(), shared: next.Replicas < r.Plan.Replicas}
+	if change.Amend.OnlySettings() {
+		q.excuses = (*revision.State).ExcusesFromClaim
+	}
 	change.Turn = &revision.Turn{After: r.State().Editions()}
 	voted, err := r.claim(ctx, q, change.Turn)
 	if err != nil {
@@ -109,8 +114,12 @@ func (r *Root) canvass(ctx context.Context, q quorum) (votes, error) {
 		if !slices.Equal(editions, r.State().Editions()) {
 			return nil, revision.ErrOutOfTurn
 		}
-		err = cmp.Or(q.checkControls(failures), q.checkStorage(voted, r.State().Settled), q.checkShared(voted))
-		if waited := time.Since(began); err == nil && (len(failures) == 0 || waited > absencePatience) || waited > quorumPatience {
+		excused, absence := q.excuses != nil && q.excuses(r.State()), q.checkControls(failures)
+		if excused {
+			absence = q.checkShards(voted, failures)
+		}
+		err = cmp.Or(absence, q.checkStorage(voted, r.State().Settled), q.checkShared(voted))
+		if waited := time.Since(began); err == nil && (len(failures) == 0 || excused || waited > absencePatience) || waited > quorumPatience {
 			return voted, err
 		}
 		if sleep(ctx, askEvery); ctx.Err() != nil {
@@ -125,7 +134,28 @@ func (q quorum) checkControls(failures map[int]error) error {
 	if len(failed) == 0 || len(failed) == 1 && !q.next.HasControl(failed[0]) {
 		return nil
 	}
+	if q.excuses != nil {
+		return fmt.Errorf("another change of the plan has been begun and not finished, so this needs every control process, and control %v cannot take part: %w", api.Subregions(failed), failures[failed[0]])
+	}
 	return fmt.Errorf("a change of the plan needs every control process, but for one that it removes, and control %v cannot take part: %w", api.Subregions(failed), failures[failed[0]])
+}
+
+// checkShards requires that each holds the revisions: all its replicas have them, or one and most of its storage nodes.
+// A replica that is out deletes nothing before it has asked most of those nodes, so it will meet a longer retention.
+func (q quorum) checkShards(voted votes, failures map[int]error) error {
+	for _, absent := range slices.Sorted(maps.Keys(failures)) {
+		nodes := 0
+		for n := range q.plan.Subregions() {
+			if q.plan.Reaches(absent, n) {
+				nodes++
+			}
+		}
+		standsIn := func(twin int) bool { return failures[twin] == nil && 2*len(voted[twin].Storage) > nodes }
+		if shard := q.plan.Serves(absent); !slices.ContainsFunc(q.plan.ReplicasOf(shard), standsIn) {
+			return fmt.Errorf("a change of settings needs all the replicas of shard %d, or one and most of its storage nodes, and control %d cannot take part: %w", shard, absent, failures[absent])
+		}
+	}
+	return nil
 }
 
 func (q quorum) checkStorage(voted votes, settled int) error {
@@ -197,12 +227,16 @@ func (r *Root) propose(ctx context.Context, plan *roster.Plan, voted votes, sign
 }
 
 // settle makes the amendments final, unless there are more than a plan has. That lets
-// their sensors have keys, so every control process must run under the plan.
+// their sensors have keys, so every control process must run under the plan, unless only settings have changed.
 func (r *Root) settle(ctx context.Context, plan *roster.Plan, now roster.Time) error {
 	if r.State().Plan(plan) != plan {
 		return revision.ErrOutOfTurn
 	}
-	if _, err := r.canvass(ctx, quorum{plan: plan, next: plan, edition: plan.Edition() - 1}); err != nil {
+	q := quorum{plan: plan, next: plan, edition: plan.Edition() - 1}
+	if r.State().OnlySettingsUnsettled() {
+		q.excuses = (*revision.State).ExcusesFromSettlement
+	}
+	if _, err := r.canvass(ctx, q); err != nil {
 		return err
 	}
 	return r.Revise(nil, r.State().Settlement(plan, now.Add(-clockDoubt)))

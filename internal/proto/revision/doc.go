@@ -59,7 +59,8 @@
 //     displace it. Added sensors may still lack their keys.
 //
 // A change needs every control process and most storage nodes. The storage nodes remember it for control processes
-// that lose their disks.
+// that lose their disks. A setting can do without a process whose twin reaches most of their storage nodes, unless
+// another change is under way.
 //
 // # A rotation or rekey that exits with 3
 //

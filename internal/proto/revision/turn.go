@@ -19,6 +19,8 @@ import (
 // An amendment that was taken by one process, whose disk was then lost, can come to light after
 // another of its edition. It was never settled, and so displaces none that was.
 //
+// A turn that changes only settings can do without some processes, so long as every shard holds its revisions: see excused.go.
+//
 // Growth can likewise come to light after its first period. So its claim has that period, and no answer that the growth
 // would change is vouched for until the edition has been made, or every control process has been asked and the claim has lapsed.
 // Its amendment is then void, unless it has been settled.
@@ -31,12 +33,15 @@ type Claim struct {
 	Nonce string
 	// From is the first period of the subregions that it would add, or 0 if it adds none.
 	From roster.Period `cbor:",omitempty"`
+	// OnlySettings says that it would change neither the roster nor the replicas.
+	OnlySettings bool `cbor:",omitempty"`
 }
 
 // NewClaim returns the change that claims the turn to make a plan.
 func NewClaim(next *roster.Plan) Change {
-	claim := &Claim{Edition: next.Edition(), Replicas: next.Replicas, Nonce: rand.Text()}
-	if g := next.Amendments()[claim.Edition-1].Growth; g != nil && g.Subregions > 0 {
+	amendment := next.Amendments()[next.Edition()-1]
+	claim := &Claim{Edition: next.Edition(), Replicas: next.Replicas, Nonce: rand.Text(), OnlySettings: amendment.OnlySettings()}
+	if g := amendment.Growth; g != nil && g.Subregions > 0 {
 		claim.From = g.From
 	}
 	return Change{Claim: claim}
@@ -117,18 +122,23 @@ func (s *State) OpenClaim() (ID, *Claim) {
 }
 
 // orderAmendments finds those that are in force: the settled ones, and then the longest run that follows from them.
+// Of two as long, that of the later claim counts.
 func (s *State) orderAmendments() {
 	for _, e := range s.entries {
 		if run := e.Change.Settle; s.standing[e.id] != nil && len(run) > len(s.editions) && s.continues(run, s.editions) {
 			s.editions = slices.Clone(run)
 		}
 	}
-	settled := s.editions
+	settled, bestClaim := s.editions, -1
 	for _, e := range s.entries {
-		if t := e.Change.Turn; t != nil && len(t.After)+1 >= len(s.editions) && !s.lapsed(t.Claim) {
-			if run := append(slices.Clone(t.After), e.id); s.continues(run, settled) {
-				s.editions = run
-			}
+		t := e.Change.Turn
+		if t == nil || s.lapsed(t.Claim) {
+			continue
+		}
+		run, claim := append(slices.Clone(t.After), e.id), slices.IndexFunc(s.entries, func(e entry) bool { return e.id == t.Claim })
+		better := len(run) > len(s.editions) || len(run) == len(s.editions) && claim >= bestClaim
+		if better && s.continues(run, settled) {
+			s.editions, bestClaim = run, claim
 		}
 	}
 	// Networks have stored amendments that were made without a turn. Of those, the first of each edition counts.

@@ -86,26 +86,26 @@ func (r revisionSync) withEach(ctx context.Context, others []int) map[int]error 
 
 // storedByAny reports whether another process that has a state's revisions has seen them reach a storage node.
 func (r revisionSync) storedByAny(ctx context.Context, state *revision.State) bool {
-	return r.anySays(ctx, func(theirs *revision.Note) bool {
+	return r.anySays(ctx, r.peers.others(), func(theirs *revision.Note) bool {
 		missing, _ := state.Beyond(theirs.Have, 0)
 		return theirs.InStorage && missing == nil
 	})
 }
 
-// vouched reports whether another process that has caught up has no revision that this one then lacks.
+// vouched reports whether a process nearby that has caught up has no revision that this one then lacks.
 func (r revisionSync) vouched(ctx context.Context) bool {
-	return r.anySays(ctx, func(theirs *revision.Note) bool { return theirs.Current && !r.book.State().Lacks(theirs.Have) })
+	return r.anySays(ctx, r.peers.near(), func(theirs *revision.Note) bool { return theirs.Current && !r.book.State().Lacks(theirs.Have) })
 }
 
-// anySays has every other process list its revisions, and send those that this one lacks. It reports whether any reply
+// anySays has some other processes list their revisions, and send those that this one lacks. It reports whether any reply
 // passes a test. It waits for them all, since the quickest may have missed a revision that another has.
-func (r revisionSync) anySays(ctx context.Context, test func(theirs *revision.Note) bool) bool {
+func (r revisionSync) anySays(ctx context.Context, others []int, test func(theirs *revision.Note) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, r.peers.patience)
 	defer cancel()
 	note := revision.Note{List: true, Have: r.book.State().IDs()} // it has no digest, so every reply has a list
 	var passed atomic.Bool
 	var asking sync.WaitGroup
-	for _, index := range r.peers.others() {
+	for _, index := range others {
 		asking.Go(func() {
 			if theirs, err := r.sendNote(ctx, index, &note); err == nil && test(&theirs) {
 				passed.Store(true)

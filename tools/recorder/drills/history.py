@@ -86,7 +86,7 @@ def retention(r: Run) -> None:
     """The retention is lengthened while a replica is paused, which wakes after the old one has run out."""
     r.at(45)
     r.fault("pause control 1")
-    r.spawn(lambda: r.levee("settings set retention=60d", may_refuse=True))  # It waits for the paused replica.
+    r.spawn(lambda: r.levee("settings set retention=60d", may_refuse=True))
     lengthened = r.until(lambda: r.read(0, "/v1/settings").get("retention") == "1440h", 60)
     window = {"from": stamp(now()), "to": stamp(now() + 30000)}
     r.sleep(260)

@@ -12,14 +12,19 @@ from recording.run import Run
 def turns(r: Run) -> None:
     """The plan is changed while a replica is out, while half of storage is, and while one copy is lacking. Then a disk stalls."""
     r.at(30)
-    for out in ("control 2", "storage 3-5"):
+    for out, change in (("control 2", "grow --spares 5"), ("storage 3-5", "settings set seal_after=8h")):
+        before = r.read(0, "/v1/settings").get("edition")
         r.fault("kill " + out)
-        status = r.levee("settings set seal_after=8h", may_refuse=True)
+        status = r.levee(change, may_refuse=True)
         r.expect("P119", "a change of the plan is refused with status 3", status == 3, f"{out}: {status}, {r.said}")
         r.fault("restart " + out)
         r.whole()
-        r.expect("P119", "a refused change changes nothing", stays(r, lambda c: r.read(c, "/v1/settings").get("seal_after") != "8h", 5), out)
+        r.expect("P119", "a refused change changes nothing", stays(r, lambda c: r.read(c, "/v1/settings").get("edition") == before, 5), out)
+    r.fault("kill control 2")
     r.levee("settings set seal_after=8h")
+    r.fault("restart control 2")
+    r.whole()
+    in_force(r, seal_after="8h")
     r.fault("kill storage 2")
     refused = r.levee("grow --replicas 2", may_refuse=True)
     r.expect("P120", "lowering the replicas needs every copy", refused and r.read(0, "/v1/settings").get("replicas") == 3, r.said)
