@@ -1,11 +1,12 @@
-// Command multiplex compares two ways for one control process to call another over TLS: a pool of HTTP/1.1
-// connections, and one HTTP/2 connection. Both ends run in this process. See journal/gateway-interface.md.
+// Command multiplex compares ways for one control process to call another over TLS: a pool of HTTP/1.1 connections,
+// one HTTP/2 connection, and frames on one connection. Both ends run in this process. See journal/gateway-interface.md.
 //
 //	go run ./bench/multiplex
 package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -25,14 +26,18 @@ import (
 type way struct {
 	name  string
 	http2 bool
-	// frame is the largest that HTTP/2 sends.
-	frame int
+	// frames has the calls share one request: see frames.go.
+	frames bool
 }
 
-var ways = []way{{name: "HTTP/1.1 pool"}, {"HTTP/2, 16 KB frames", true, 16 << 10}, {"HTTP/2, 256 KB frames", true, 256 << 10}}
+var ways = []way{{"HTTP/1.1 pool", false, false}, {"HTTP/2", true, false}, {"Frames in HTTP/2", true, true}, {"Frames on TLS", false, true}}
 
 // pair is a server that replies with as many bytes as it is asked for, and a client of it.
 type pair struct {
+	way way
+	// frames is set once they are open.
+	frames      *frameClient
+	opening     sync.Once
 	server      *httptest.Server
 	transport   *http.Transport
 	connections atomic.Int64
@@ -44,8 +49,12 @@ var filler = make([]byte, 1<<20)
 
 // newPair has the server's replies cross a link, unless that is nil.
 func newPair(w way, narrow *link) *pair {
-	p := new(pair)
+	p := &pair{way: w}
 	p.server = httptest.NewUnstartedServer(http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
+		if w.frames {
+			p.serveFrames(reply, r)
+			return
+		}
 		_, _ = io.Copy(io.Discard, r.Body)
 		if p.hung.Load() {
 			<-r.Context().Done()
@@ -70,7 +79,7 @@ func newPair(w way, narrow *link) *pair {
 	p.transport = p.server.Client().Transport.(*http.Transport)
 	p.transport.MaxConnsPerHost, p.transport.MaxIdleConnsPerHost, p.transport.ReadBufferSize = 1024, 1024, 64<<10
 	if w.http2 {
-		p.transport.MaxConnsPerHost, p.transport.HTTP2 = 1, &http.HTTP2Config{MaxReadFrameSize: w.frame}
+		p.transport.MaxConnsPerHost, p.transport.HTTP2 = 1, &http.HTTP2Config{MaxReadFrameSize: 16 << 10}
 	}
 	return p
 }
@@ -78,20 +87,37 @@ func newPair(w way, narrow *link) *pair {
 // token is as long as that of a control process.
 var token = "Bearer " + strings.Repeat("t", 900)
 
+const questionBytes = 300
+
+func (p *pair) close() {
+	if p.frames != nil {
+		p.frames.close()
+	}
+	p.server.Close()
+}
+
 // call returns how long the reply took.
 func (p *pair) call(ctx context.Context, size int) time.Duration {
-	began := time.Now()
-	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, fmt.Sprint(p.server.URL, "/?", size), strings.NewReader(token[:300]))
-	request.Header.Set("Authorization", token)
-	reply, err := p.transport.RoundTrip(request)
-	if err == nil {
-		_, err = io.Copy(io.Discard, reply.Body)
-		_ = reply.Body.Close()
+	began, call := time.Now(), p.request
+	if p.way.frames {
+		p.opening.Do(func() { p.frames = p.openFrames() })
+		call = p.frames.call
 	}
-	if err != nil && ctx.Err() == nil {
+	if err := call(ctx, size); err != nil && ctx.Err() == nil {
 		log.Fatal(err)
 	}
 	return time.Since(began)
+}
+
+func (p *pair) request(ctx context.Context, size int) error {
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, fmt.Sprint(p.server.URL, "/?", size), strings.NewReader(token[:questionBytes]))
+	request.Header.Set("Authorization", token)
+	reply, err := p.transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, reply.Body)
+	return errors.Join(err, reply.Body.Close())
 }
 
 // crowd has some callers each make so many calls, and returns the CPU that both ends took.
@@ -119,7 +145,7 @@ func cpu() time.Duration {
 func steady(callers, size int) func(way) string {
 	return func(w way) string {
 		p, each := newPair(w, nil), max(10, min(6400, 400<<20/size)/callers)
-		defer p.server.Close()
+		defer p.close()
 		call := func() { p.call(context.Background(), size) }
 		crowd(callers, 10, call)
 		return fmt.Sprintf("%d µs", (crowd(callers, each, call) / time.Duration(callers*each)).Microseconds())
@@ -129,7 +155,7 @@ func steady(callers, size int) func(way) string {
 // burst has 300 callers come at once to a client that has no connection.
 func burst(w way) string {
 	p := newPair(w, nil)
-	defer p.server.Close()
+	defer p.close()
 	took := crowd(300, 1, func() { p.call(context.Background(), 2<<10) })
 	return fmt.Sprintf("%d ms, %d connections", took.Milliseconds(), p.connections.Load())
 }
@@ -137,7 +163,7 @@ func burst(w way) string {
 // givenUp has 1,000 calls time out at a server that takes them and does not reply.
 func givenUp(w way) string {
 	p := newPair(w, nil)
-	defer p.server.Close()
+	defer p.close()
 	p.hung.Store(true)
 	took := crowd(50, 20, func() {
 		ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
@@ -151,7 +177,7 @@ func givenUp(w way) string {
 func beside(large int) func(way) string {
 	return func(w way) string {
 		p := newPair(w, &link{bytesPerSecond: 10e6 / 8})
-		defer p.server.Close()
+		defer p.close()
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
 		for range large {
