@@ -263,7 +263,8 @@ func (t *trial) met(end roster.Time) (_ *Ask, unsure bool) {
 	return ask, false
 }
 
-// strideAtMost is less than it takes for a cover to be lost and regained. A calm, a break or a reminder ends it for good, and a flare for minutes.
+// strideAtMost is less than it takes for a cover to be lost and regained. A calm, a break
+// or a reminder ends it for good, and a flare for minutes, unless that is one of chance.
 const strideAtMost = 30 * time.Second
 
 // stride passes over the next windows, if too few readings are uncovered, in this one and the last of them together, for any to meet the rule.

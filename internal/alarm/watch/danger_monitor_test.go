@@ -130,3 +130,22 @@ func TestLateReadingsInAWideFloodAreJudgedSeldomAndHideNothing(t *testing.T) {
 		t.Error("the late growth has not asked")
 	}
 }
+
+func TestAJudgeThatDoesNotReturnRaisesAnAlarmUntilItDoes(t *testing.T) {
+	r := newFloodRig(t)
+	stands := func(turn int) bool {
+		r.After(time.Second)
+		r.watcher.WatchDanger(2, turn)
+		r.watcher.WatchJudge()
+		e := r.Layout.Keeper().Alarms.Latest(api.ControlDown)
+		return e != nil && e.Open()
+	}
+	for turn := range stalledAfter + 10 {
+		if stands(turn) != (turn >= stalledAfter) {
+			t.Fatalf("after %d heartbeats, the alarm is wrong", turn)
+		}
+	}
+	if parttest.Finish(r.watcher.JudgeDanger); stands(stalledAfter + 10) {
+		t.Error("it still stands")
+	}
+}

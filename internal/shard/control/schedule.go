@@ -174,6 +174,7 @@ func (n *Node) everyHeartbeat() {
 	n.clock.publish()
 	n.dateArrivals()
 	n.watcher.WatchClock()
+	n.watcher.WatchJudge()
 	n.watchOverrun()
 	n.history.WatchAgreement()
 	n.watcher.WatchDisks()
