@@ -8,10 +8,20 @@ import (
 
 func TestAllThatRelease050StoredOpensWhole(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"network", "backup", "network/before-upgrade"} {
+	requireOpensWhole(t, "release-0.5.0/data", "network", "backup", "network/before-upgrade")
+}
+
+func TestAllThatRelease060StoredOpensWhole(t *testing.T) {
+	t.Parallel()
+	requireOpensWhole(t, "backups/49f4b48", "network", "backup")
+}
+
+// requireOpensWhole starts an archive's network, and restores its other folders.
+func requireOpensWhole(t *testing.T, archive string, names ...string) {
+	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			path := unpackRelease(t, "release-0.5.0/data")
+			path := unpackRelease(t, archive)
 			dir := filepath.Join(path, name)
 			if name != "network" {
 				dir = t.TempDir()

@@ -231,7 +231,7 @@ func answerIn(t *testing.T, path string) *api.Answer {
 
 func TestTheStoresOfEveryReleaseCanBeSalvaged(t *testing.T) {
 	t.Parallel()
-	for _, archive := range []string{"format-1/data", "backups/99ce283", "backups/2a44dd6", "backups/ae4e430"} {
+	for _, archive := range []string{"format-1/data", "backups/99ce283", "backups/2a44dd6", "backups/ae4e430", "backups/49f4b48"} {
 		said := levee(t, 0, "salvage", unpackRelease(t, archive), "--out", filepath.Join(t.TempDir(), "salvage"))
 		for line := range strings.Lines(said) {
 			if _, counts, _ := strings.Cut(line, ": "); strings.HasPrefix(counts, "0 batches") {
