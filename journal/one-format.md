@@ -14,7 +14,7 @@ It must refuse such a directory. But `levee upgrade` takes every machine back to
 | Is made by `init`, `up` or `hosts apply` | From the start |
 | Is started by `levee up` or its service, unless an upgrade's start there has yet to end | When its processes have all started |
 | Is started by `levee upgrade` | When the command has found that the machines which it reached are answering, and so will not take them back. It raises the authority's directory first, and exits with 0 only after all. Given again, it finds them upgraded, and only raises |
-| Is the copy in `before-upgrade`, or a restore that nobody has started | Never. That is the way back |
+| Is the copy in `before-upgrade`, which the authority's directory gets too, or a restore that nobody has started | Never. That is the way back |
 
 Nothing lowers it. An order from a directory that has not been raised leaves it as it is.
 

@@ -208,7 +208,8 @@ func (f fleet) goBackToCopies() (failed map[string]string) {
 			f.Errorf("%q says %q, want %q", args, said, cause)
 		}
 	}
-	levee(f.T, 0, "restore", authority, copyOf("a"), "--dir", f.dir)
+	levee(f.T, 0, "restore", authority, copyOf("a"), "--dir", f.TempDir())
+	levee(f.T, 0, "restore", filepath.Join(authority, deploy.FallbackDir), copyOf("a"), "--dir", f.dir)
 	f.start(fleetHosts...)
 	f.requireRelease("old")
 	return failed
@@ -496,4 +497,13 @@ func TestTheFormatRisesOnlyOnceAnUpgradeHasSucceeded(t *testing.T) {
 	f.setFormat(2, f.shares["c"])
 	f.start("c")
 	f.requireFormat(4, f.shares["c"])
+
+	// The way back needs the root in a directory that the earlier release opens.
+	rootCopy, restored := filepath.Join(f.dir, deploy.FallbackDir), t.TempDir()
+	levee(t, 0, "restore", rootCopy, filepath.Join(f.shares["a"], deploy.FallbackDir), "--dir", restored)
+	f.requireFormat(2, rootCopy, restored, filepath.Join(restored, "hosts", "a"))
+	f.upgrade(0, "No machine keeps", "--discard-copies")
+	if deploy.IsFallback(rootCopy) {
+		t.Error("the authority keeps its copy")
+	}
 }

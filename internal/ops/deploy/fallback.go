@@ -160,6 +160,27 @@ func (d *Directory) KeepFallback() error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	return d.installFallback()
+}
+
+// keepRootFallback is for the directory from which several machines are managed. It has no store and no program,
+// but a restore needs its root, and an earlier release refuses the directory itself once its format is raised.
+func (d *Directory) keepRootFallback() error {
+	next := d.File(nextFallback)
+	if err := errors.Join(d.TidyFallback(), d.SavePlan(next)); err != nil {
+		return err
+	}
+	if err := errors.Join(files.WriteJSON(filepath.Join(next, fallbackMarkFile), FallbackMark{At: api.TimeOf(time.Now())}), files.Sync(next)); err != nil {
+		return err
+	}
+	if err := d.installFallback(); err != nil {
+		return err
+	}
+	return d.TidyFallback()
+}
+
+// installFallback puts a finished one in place of any earlier one.
+func (d *Directory) installFallback() error {
 	if err := os.Rename(d.File(FallbackDir), d.File(earlierFallback)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -63,11 +63,14 @@ func (u *Upgrade) withHosts(ctx context.Context, do func([]Host) error) error {
 	return do(u.network.Hosts())
 }
 
-// Discard removes every machine's fallback.
+// Discard removes every machine's fallback, and this directory's.
 func (u *Upgrade) Discard(ctx context.Context) error {
 	return u.withHosts(ctx, func(hosts []Host) error {
 		if err := u.tell(ctx, hosts, http.MethodDelete); err != nil {
 			return fmt.Errorf("%w\nAny other machine has removed its copy. For the rest, %w", err, ErrUnfinished)
+		}
+		if err := u.network.DiscardFallback(); err != nil {
+			return err
 		}
 		u.Report("No machine keeps a copy to go back to any more.")
 		return nil
@@ -119,6 +122,9 @@ func (u *Upgrade) Run(ctx context.Context) error {
 		} else if err != nil {
 			return fmt.Errorf("%w\nTo go back, see Upgrading in docs/runbooks.md. If the upgrade is not the cause, add --ignore-down. To wait longer, %w", err, ErrUnfinished)
 		}
+		if err := u.keepRoot(len(due) == len(reached)); err != nil {
+			return fmt.Errorf("%w\nThe network is answering, but this directory has no copy to go back with. Once that can be written, %w", err, ErrUnfinished)
+		}
 		if err := errors.Join(u.network.RaiseFormat(), u.tell(ctx, reached, http.MethodPut)); err != nil {
 			return fmt.Errorf("%w\nThe network is answering, but an earlier release could still open a directory. To prevent that, %w", err, ErrUnfinished)
 		}
@@ -129,6 +135,15 @@ func (u *Upgrade) Run(ctx context.Context) error {
 		}
 		return errors.Join(err, Disturbed{}.Write(record))
 	})
+}
+
+// keepRoot gives this directory a fallback that is as old as the machines' own.
+// So a command that only brings the last machines along leaves the earlier one.
+func (u *Upgrade) keepRoot(allRestarted bool) error {
+	if !u.network.Spread() || !allRestarted && u.network.manifest.Format == format {
+		return nil
+	}
+	return u.network.WithRoot(func(r *Root) error { return r.keepRootFallback() })
 }
 
 // found returns what was at work when this command began.
