@@ -27,7 +27,13 @@ func TestMain(m *testing.M) {
 	if os.Getenv(asLevee) != "" {
 		main()
 	}
-	os.Exit(m.Run())
+	// The spares of the tests' recovery keys stay out of the user's own folder.
+	home, err := os.MkdirTemp("", "levee-test-")
+	if err := errors.Join(err, os.Setenv("XDG_CONFIG_HOME", home)); err != nil {
+		panic(err)
+	}
+	defer func() { _ = os.RemoveAll(home) }()
+	m.Run()
 }
 
 const small = "testdata/small.yaml"

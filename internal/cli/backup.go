@@ -20,9 +20,10 @@ func backupCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
 		Use:   "backup TO",
-		Short: "Save a running network in a new folder: readings, alarms, operator log and keys",
+		Short: "Save a running network in a new folder: readings, alarms, operator log and sealed keys",
 		Long: `Save a running network in the new folder TO. On many machines, --dir is the
-directory that 'levee init' made. The folder holds every secret of the network.
+directory that 'levee init' made. The network's secrets are sealed to its recovery
+key, which is in no backup: see 'levee recovery-key'. The readings are not sealed.
 
 It fetches only what the newest backup beside TO lacks, and shares the other
 files with that by hard links. Either can be deleted without harm to the other.
@@ -49,11 +50,18 @@ Exit status: 0 whole, 3 saved but perhaps not whole or up to date,
 		}
 		// Revisions made through the API, such as new tokens, are not in the directory until it learns them.
 		learn := func(root *deploy.Root) error { return learnRevisions(cmd.Context(), root) }
+		options.PostsAlarms = postsAlarms(d)
 		contents, err := backup.Make(cmd.Context(), d, c, learn, args[0], options)
 		if err != nil {
 			return err
 		}
 		printBackup(cmd.OutOrStdout(), "Saved", contents, args[0])
+		cmd.Printf("Its secrets are sealed to the recovery key %s.\n", contents.RecoveryKey)
+		warnOfRecoveryKey(cmd, dir)
+		warnOfClearBackups(cmd, backup.InTheClear(args[0], options.After))
+		for _, path := range backup.KeysBeside(args[0], contents.RecoveryKey) {
+			cmd.PrintErrf("warning: %s has the recovery key, so whoever takes the backups can open them. Keep it apart from them.\n", plain(path))
+		}
 		if slices.ContainsFunc(contents.Missed, func(m backup.Missed) bool { return m.Kept == 0 }) {
 			return exitError{status: 4}
 		} else if len(contents.Unsure)+len(contents.Missed) > 0 {
@@ -62,6 +70,19 @@ Exit status: 0 whole, 3 saved but perhaps not whole or up to date,
 		return nil
 	})
 	return cmd
+}
+
+func warnOfClearBackups(cmd *cobra.Command, paths []string) {
+	const most = 3
+	if len(paths) == 0 {
+		return
+	}
+	named := strings.Join(paths[:min(most, len(paths))], ", ")
+	if len(paths) > most {
+		named += fmt.Sprintf(" and %d more", len(paths)-most)
+	}
+	cmd.PrintErrf("warning: an earlier release has left a network's keys in the clear in %s. Whoever reads them rules that network. "+
+		"Once you keep a copy of the recovery key, delete or encrypt those backups, and their copies.\n", plain(named))
 }
 
 // presentControls returns where the control processes are now. The directory may be a copy from before they changed.

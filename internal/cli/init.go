@@ -99,6 +99,7 @@ func (f *initFlags) plan(cmd *cobra.Command, args []string) error {
 	}
 	fmt.Fprintf(table, "\nThe network starts at %v. Copy %s to each machine, and run there:\n", d.Plan.Start, d.SharePath("NAME"))
 	fmt.Fprintln(table, "  levee up --host NAME --dir SHARE")
+	defer offerRecoveryKey(cmd, f.dir)
 	return table.Flush()
 }
 

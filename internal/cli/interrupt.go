@@ -16,7 +16,7 @@ const defaultGrace = time.Second
 // graces are for the commands that have processes to stop, files to finish or results to print.
 var graces = map[string]time.Duration{
 	"init": 10 * time.Second, "backup": 10 * time.Second, "restore": 10 * time.Second, "up": 15 * time.Second, "load": 15 * time.Second, "bench": 2 * time.Minute,
-	"upgrade": 3 * time.Minute, "sim": time.Minute, "grow": time.Minute,
+	"upgrade": 3 * time.Minute, "sim": time.Minute, "grow": time.Minute, "salvage": 10 * time.Second,
 }
 
 func graceOf(cmd *cobra.Command) time.Duration {

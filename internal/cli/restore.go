@@ -16,6 +16,7 @@ import (
 	"example.com/levee/internal/alarm/webhook"
 	"example.com/levee/internal/ops/backup"
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/ops/recovery"
 	"example.com/levee/internal/run/cluster"
 )
 
@@ -29,18 +30,22 @@ Stop what is left of the old network first. Slots since the backup become gaps,
 unless 'levee salvage' finds their readings on a disk that has survived.
 If the command breaks off, give it again.
 
+It needs the backup's recovery key: give --recovery-key your copy. Until you have
+confirmed one, the user who took the backup has a spare, which is found by itself.
+
 If the storage machines still run, give --authority-only. That loses no reading,
 alarm or action, but kept answers are only summaries until you salvage them.
 
 To go back from an upgrade, FROM is the machine's ` + deploy.FallbackDir + ` folder. On many
-machines, name the authority, and that folder of each control machine.
+machines, name that folder of the authority, and that of each control machine.
 
 Exit status: 0 restored, 3 restored but for what the backup lacks or has only
 from an earlier time, 1 error, 2 usage.`,
-		Example: "  levee restore /mnt/backups/monday --dir restored\n  levee up --dir restored",
+		Example: "  levee restore /mnt/backups/monday --recovery-key /media/usb/levee.key --dir restored\n  levee up --dir restored",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	dirFlag(cmd, &dir)
+	keyFile := recoveryKeyFlag(cmd)
 	// This keeps a rehearsal from paging anybody. It is off because a real restore must post its
 	// alarms. Turn it on in a script that tries out a backup. See journal/salvage.md.
 	practice := cmd.Flags().Bool("practice", false, "make a copy for practice, which posts no alarms")
@@ -49,22 +54,23 @@ from an earlier time, 1 error, 2 usage.`,
 	authorityOnly := cmd.Flags().Bool("authority-only", false, "bring back only the directory from which the running network is managed")
 	cmd.MarkFlagsMutuallyExclusive("practice", "authority-only")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		b, err := openBackup(args)
+		b, keys, err := openBackup(cmd, args, *keyFile)
 		if err != nil {
 			return err
 		}
 		out := cmd.OutOrStdout()
 		if *authorityOnly {
-			if _, err := b.Directory.RestoreAuthority(dir); err != nil {
+			d, err := b.Directory.RestoreAuthority(dir)
+			if err != nil {
 				return err
 			}
 			fmt.Fprintf(out, "Restored the authority of network %s as of %v in %s. The network itself is not changed.\n"+
 				"It knows of no later move, rekey or growth. So copy a storage node's revisions.json into it, if that has one, and run 'levee hosts' there.\n"+
 				"Make a share for each lost machine with:\n  levee init --host NAME --dir %[3]s --out SHARE\n"+
 				"Once those run, give 'levee hosts apply' with the present list, which starts any process that they lack.\n", plain(b.Network), b.Began, dir)
-			return nil
+			return inheritKey(cmd, d, keys)
 		}
-		posts := postsAlarms(b.Directory)
+		posts := b.PostsAlarms || postsAlarms(b.Directory) // a sealed plan does not show it, and only a sealed backup notes it
 		if in, ok := cmd.InOrStdin().(*os.File); ok && posts && !cmd.Flags().Changed("practice") && term.IsTerminal(int(in.Fd())) {
 			var answered bool
 			if *practice, answered = ask(cmd, "This network posts its alarms to a webhook. Is this a copy for practice, which must post none? [y/n] "); !answered {
@@ -82,6 +88,9 @@ from an earlier time, 1 error, 2 usage.`,
 		for _, sentence := range b.Shortfalls() {
 			fmt.Fprintln(out, sentence)
 		}
+		if err := inheritKey(cmd, d, keys); err != nil {
+			return err
+		}
 		if len(b.Lacking)+len(b.Missed)+len(b.Shortfalls()) > 0 {
 			return exitError{status: 3}
 		}
@@ -90,11 +99,25 @@ from an earlier time, 1 error, 2 usage.`,
 	return cmd
 }
 
-func openBackup(paths []string) (*backup.Backup, error) {
+// openBackup also returns the keys that it used.
+func openBackup(cmd *cobra.Command, paths []string, keyFile string) (*backup.Backup, recovery.Keys, error) {
 	if len(paths) > 1 || deploy.IsFallback(paths[0]) {
-		return backup.OpenCopies(paths...)
+		b, err := backup.OpenCopies(paths...)
+		return b, nil, err
 	}
-	return backup.Open(paths[0])
+	return openSealed(cmd, paths[0], keyFile)
+}
+
+// inheritKey also says which key that is, since the lost network may have changed it after the backup.
+func inheritKey(cmd *cobra.Command, restored *deploy.Directory, keys recovery.Keys) error {
+	if err := recovery.Inherit(restored, keys); err != nil {
+		return fmt.Errorf("the network is restored, but has no copy of its recovery key, so keep yours: %w", err)
+	}
+	if record, _ := recovery.Read(restored.Path); record.Public != "" { // Inherit has read it
+		cmd.Printf("Its backups are sealed to the recovery key %s. If you have changed that since, change it again.\n", plain(record.Public))
+	}
+	warnOfRecoveryKey(cmd, restored.Path)
+	return nil
 }
 
 func postsAlarms(d *deploy.Directory) bool {

@@ -32,6 +32,7 @@ func rootCommand() *cobra.Command {
 		initCommand,
 		backupCommand,
 		restoreCommand,
+		recoveryKeyCommand,
 		salvageCommand,
 		importCommand,
 		faultCommand,

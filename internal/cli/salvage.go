@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,10 +10,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ops/backup"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
@@ -21,24 +24,37 @@ import (
 
 func salvageCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "salvage DIR --out FILE",
-		Short: "Read the stores of a machine that has outlived its network, for 'levee import'",
+		Use:   "salvage DIR (--out FILE | --csv FILE)",
+		Short: "Read the stores of a machine that has outlived its network, or a backup that cannot be opened",
 		Long: `Write the readings and revisions of every store under DIR to the new file FILE,
 and a control store's kept answers into the directory FILE.kept.
 Stop 'levee up' there first. This needs only DIR, and changes nothing in it.
+'levee import' gives FILE to the restored network.
+
+With --csv, DIR is a backup, and FILE gets its readings as a table. That needs no
+recovery key, but room beside FILE for one shard's store.
 
 Exit status: 0 all read, 3 written without what a damaged store hides, 1 error, 2 usage.`,
-		Example: "  levee salvage /var/lib/levee --out east-2.salvage",
+		Example: "  levee salvage /var/lib/levee --out east-2.salvage\n  levee salvage /mnt/backups/monday --csv readings.csv",
 		Args:    cobra.ExactArgs(1),
 	}
 	out := cmd.Flags().String("out", "", "the new `file`")
-	_ = cmd.MarkFlagRequired("out") // it exists
+	table := cmd.Flags().String("csv", "", "the new `file` for a backup's readings")
+	cmd.MarkFlagsOneRequired("out", "csv")
+	cmd.MarkFlagsMutuallyExclusive("out", "csv")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if _, err := os.Lstat(*table); err == nil {
+			return fmt.Errorf("%s exists: give --csv a new file", *table)
+		} else if *table != "" {
+			return salvageBackup(cmd, args[0], *table)
+		}
 		if _, err := os.Lstat(*out); err == nil {
 			return fmt.Errorf("%s exists, and may be another machine's: give --out a new file", *out)
 		}
 		stores, err := findStores(args[0])
-		if err != nil || stores == nil {
+		if _, notBackup := backup.SealedTo(args[0]); stores == nil && notBackup == nil {
+			return fmt.Errorf("%s is a backup: give --csv for its readings, or use 'levee restore'", args[0])
+		} else if err != nil || stores == nil {
 			return errors.Join(fmt.Errorf("no store was read in %s", args[0]), err)
 		}
 		first, err := describeStores(stores)
@@ -50,7 +66,8 @@ Exit status: 0 all read, 3 written without what a damaged store hides, 1 error, 
 		err = salvage.Write(*out, first, func(w *salvage.Writer) error {
 			for _, store := range stores {
 				w.Batches, w.Segments = 0, 0
-				if err := cmp.Or(pebbledisk.Read(store, w.Add), pebbledisk.Hidden(store), pebbledisk.Torn(store), pebbledisk.OnceCut(store), salvageKept(store, keptDir, answers), deploy.CheckKeptRevisions(folderOf(store))); err != nil {
+				key := sync.OnceValues(func() (ed25519.PublicKey, error) { return deploy.AuthorityKeyIn(folderOf(store)) })
+				if err := cmp.Or(pebbledisk.Read(store, w.Add), pebbledisk.Hidden(store), pebbledisk.Torn(store), pebbledisk.OnceCut(store), salvageKept(store, key, keptDir, answers), deploy.CheckKeptRevisions(folderOf(store))); err != nil {
 					damage = errors.Join(damage, fmt.Errorf("%s could not all be read, so keep it, and salvage its neighbours too: %w", store, err))
 				}
 				cmd.Printf("%s: %d batches and %d segments\n", store, w.Batches, w.Segments)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"sync"
 
 	"example.com/levee/internal/ledger/kept"
 	"example.com/levee/internal/ledger/proof"
@@ -17,8 +16,8 @@ import (
 )
 
 // salvageKept writes a store's kept answers into dir, as 'levee actions --save' would, and adds their ids to written.
-func salvageKept(store, dir string, written map[string]bool) error {
-	key := sync.OnceValues(func() (ed25519.PublicKey, error) { return deploy.AuthorityKeyIn(folderOf(store)) })
+// It asks for the Authority's key only if the store has any.
+func salvageKept(store string, key func() (ed25519.PublicKey, error), dir string, written map[string]bool) error {
 	err := pebbledisk.Read(store, func(scan disk.Scanner) error {
 		return kept.Every(scan, func(r kept.Record) error {
 			authority, err := key()

@@ -50,6 +50,7 @@ func statusCommand() *cobra.Command {
 				t.row(n.Subregion, n.State, n.Copies, timeOrNever(&n.Audited), n.Challenges, diskFree(n.Vitals), n.Version, n.Reason)
 			}
 		}
+		defer warnOfRecoveryKey(cmd, cmd.Flag("dir").Value.String())
 		return t.flush()
 	})
 	return cmd

@@ -17,6 +17,7 @@ install that on every machine, in place of the one that 'levee up' was started f
 If a machine lacks it, or lacks the space, upgrade names that machine and changes nothing.
 
 Each machine keeps its stores and its old program in ` + deploy.FallbackDir + `, and restarts.
+On many machines, --dir gets such a copy of itself, which the way back needs too.
 If the new program fails to start on one, all go back to the old.
 It needs the directory that has operator.json, and calls machines as 'levee hosts apply' does.
 It is safe to repeat, and must be repeated if it is killed.
@@ -37,7 +38,11 @@ Exit status: 0 the new release is answering, 3 a machine does not answer yet or 
 		if upgrade.Program, err = cluster.OwnProgram(); err != nil {
 			return err
 		}
-		return unfinished(cmd, upgrade.Run(cmd.Context()))
+		if err := upgrade.Run(cmd.Context()); err != nil {
+			return unfinished(cmd, err)
+		}
+		offerRecoveryKey(cmd, upgrade.Dir)
+		return nil
 	}
 	return cmd
 }

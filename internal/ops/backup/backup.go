@@ -14,6 +14,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/ops/recovery"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/roster"
 )
@@ -21,12 +22,14 @@ import (
 // shardsAtOnce are fetched side by side.
 const shardsAtOnce = 8
 
-// Options say how a backup uses earlier ones.
+// Options say how a backup uses earlier ones, and what it notes.
 type Options struct {
 	// After is the one to add to. By default that is the newest beside the new folder.
 	After string
 	// Full shares no file with it.
 	Full bool
+	// PostsAlarms is as in Contents.
+	PostsAlarms bool
 }
 
 // Make saves the running network of a directory in a folder that does not
@@ -34,6 +37,13 @@ type Options struct {
 // present plan. learn gives the root the network's revisions.
 func Make(ctx context.Context, d *deploy.Directory, c *client.Client, learn func(*deploy.Root) error, to string, o Options) (_ *Contents, err error) {
 	if err := d.CheckRoot(); err != nil {
+		return nil, err
+	}
+	authority, err := d.Authority()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := recovery.Read(d.Path); err != nil { // the stores may take hours
 		return nil, err
 	}
 	parent := filepath.Dir(filepath.Clean(to))
@@ -49,7 +59,7 @@ func Make(ctx context.Context, d *deploy.Directory, c *client.Client, learn func
 			err = errors.Join(err, os.RemoveAll(to))
 		}
 	}()
-	contents := &Contents{Format: format, Network: d.Plan.ID(), Began: api.TimeOf(time.Now()), Unsure: api.Subregions{}, Files: map[string]string{}}
+	contents := &Contents{Format: format, Network: d.Plan.ID(), Began: api.TimeOf(time.Now()), Unsure: api.Subregions{}, PostsAlarms: o.PostsAlarms, Files: map[string]string{}}
 	plan := d.Plan
 	fetched, err := fetchAll(ctx, plan, c, before, to, o)
 	if err != nil {
@@ -59,7 +69,7 @@ func Make(ctx context.Context, d *deploy.Directory, c *client.Client, learn func
 	for shard, f := range fetched {
 		if f.missed != nil {
 			missed := Missed{Shard: shard, Subregions: ownedBy(plan, shard), Why: f.missed.Error()}
-			if missed.Kept, err = f.keep(ctx, before, shard, missed.Subregions); err != nil {
+			if missed.Kept, err = f.keep(ctx, before, shard, missed.Subregions, authority); err != nil {
 				return nil, err
 			}
 			contents.Missed = append(contents.Missed, missed)
@@ -70,7 +80,7 @@ func Make(ctx context.Context, d *deploy.Directory, c *client.Client, learn func
 	slices.Sort(contents.Unsure)
 	// The replica that learn asks may be cut off. Those that vouch for the stores vouch for their revisions too.
 	learnAll := func(root *deploy.Root) error { return errors.Join(root.Learn(revisions), learn(root)) }
-	if err := savePlan(d, learnAll, filepath.Join(to, planDir)); err != nil {
+	if contents.RecoveryKey, err = savePlan(d, learnAll, to); err != nil {
 		return nil, err
 	}
 	if d.Plan.Shards() != plan.Shards() || !slices.Equal(d.Plan.ActiveControls(), plan.ActiveControls()) {
@@ -115,11 +125,16 @@ func ownedBy(plan *roster.Plan, shard int) api.Subregions {
 
 // savePlan must follow the stores. A store older than the revisions is only an old disk,
 // but a newer one may hold batches under a key that the restored network would not know.
-func savePlan(d *deploy.Directory, learn func(*deploy.Root) error, to string) error {
-	return d.WithRoot(func(root *deploy.Root) error {
+// It returns the public half of the key that it has sealed the secrets to.
+func savePlan(d *deploy.Directory, learn func(*deploy.Root) error, to string) (public string, err error) {
+	err = d.WithRoot(func(root *deploy.Root) (err error) {
 		if err := learn(root); err != nil {
 			return err
 		}
-		return d.SavePlan(to)
+		if public, err = recovery.Use(root); err != nil {
+			return err
+		}
+		return sealPlan(d, public, to)
 	})
+	return public, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/client"
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/ops/recovery"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/run/cluster"
@@ -62,7 +63,8 @@ func TestARestoredNetworkKnowsOfARekeyDuringItsBackup(t *testing.T) {
 }
 
 func restore(t *testing.T, from, to string) (*Contents, *deploy.Directory, error) {
-	b, err := Open(from)
+	public, _ := SealedTo(from) // Open fails too
+	b, err := Open(from, recovery.Spare(public))
 	if err != nil {
 		return nil, nil, err
 	}

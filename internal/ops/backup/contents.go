@@ -16,17 +16,22 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/roster"
 )
 
 const (
-	// In format 1, a store is always Pebble's own files. Since then it is pieces, unless it was kept from such a backup.
-	format       = 2
+	// In format 1, a store is always Pebble's own files. Since then it is pieces, unless a backup of format 2 kept it from such a one.
+	format = 3
+	// sealedFormat is the first whose plan has no secret.
+	sealedFormat = 3
 	pieceSuffix  = ".piece"
 	contentsFile = deploy.BackupContentsFile
 	planDir      = deploy.BackupPlanDir
 )
 
 func shardDir(shard int) string { return fmt.Sprint("shard-", shard) }
+
+func pieceName(place int) string { return fmt.Sprintf("%09d%s", place, pieceSuffix) }
 
 // Contents is backup.json. It is written last, so a folder that has one is whole.
 type Contents struct {
@@ -37,7 +42,11 @@ type Contents struct {
 	Began  api.Time       `json:"began"`
 	Unsure api.Subregions `json:"unsure"`
 	Missed []Missed       `json:"missed,omitempty"`
-	Bytes  int64          `json:"bytes"`
+	// RecoveryKey is the public half of the key that opens the secrets.
+	RecoveryKey string `json:"recovery_key,omitempty"`
+	// PostsAlarms says that the network has a webhook, which a sealed plan does not show.
+	PostsAlarms bool  `json:"posts_alarms,omitempty"`
+	Bytes       int64 `json:"bytes"`
 	// Reused is how many of the Bytes came from an earlier backup.
 	Reused int64 `json:"reused,omitempty"`
 	// Files has each file's SHA-256, by its path in the folder.
@@ -112,6 +121,14 @@ func (c *Contents) storeFiles(shard int) (names []string) {
 	return names
 }
 
+func (c *Contents) findLacking(plan *roster.Plan) {
+	for shard := range plan.Shards() {
+		if len(c.storeFiles(shard)) == 0 {
+			c.Lacking = append(c.Lacking, ownedBy(plan, shard)...)
+		}
+	}
+}
+
 // isEmpty reports whether a file was written with nothing in it. Some copying tools and object stores leave those out.
 func (c *Contents) isEmpty(name string) bool {
 	nothing := sha256.Sum256(nil)
@@ -139,20 +156,23 @@ func readContents(dir string) (*Contents, error) {
 	return &written, nil
 }
 
-// check returns a folder's contents, if each file that holds anything is as it was written.
-func check(dir string) (*Contents, error) {
-	written, err := readContents(dir)
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range slices.Sorted(maps.Keys(written.Files)) {
-		hash, _, err := readBack(filepath.Join(dir, name), false)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		if hash != written.Files[name] && (err == nil || !written.isEmpty(name)) {
-			return nil, fmt.Errorf("%s is missing or damaged: use another backup", filepath.Join(dir, name))
+// check fails unless each file in a folder that holds anything is as it was written.
+func (c *Contents) check(dir string) error {
+	for _, name := range slices.Sorted(maps.Keys(c.Files)) {
+		if err := c.checkFile(dir, name); err != nil {
+			return err
 		}
 	}
-	return written, nil
+	return nil
+}
+
+func (c *Contents) checkFile(dir, name string) error {
+	hash, _, err := readBack(filepath.Join(dir, name), false)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if hash != c.Files[name] && (err == nil || !c.isEmpty(name)) {
+		return fmt.Errorf("%s is missing or damaged: use another backup", filepath.Join(dir, name))
+	}
+	return nil
 }

@@ -13,7 +13,11 @@
 //
 // # The stored form
 //
-// A backup's backup.json has its format, which is 2, and each file's SHA-256. A shard's store is the files
-// shard-N/*.piece in order, each a run of keys and values after their lengths as varints. In format 1, and where a
-// store was kept from that, it is Pebble's own files.
+// A backup's backup.json has its format, which is 3, and each file's SHA-256. A shard's store is the files
+// shard-N/*.piece in order, each a run of keys and values after their lengths as varints. The folder plan has the
+// files of the network's directory that hold no secret. The others are in secrets.tar.age, a tar archive that age has
+// sealed to the recovery key. The stores hold no secret.
+//
+// In formats 1 and 2, plan has the secrets too. In format 1, and where format 2 kept a store from that, a store is
+// Pebble's own files.
 package backup

@@ -16,6 +16,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/proto/keys"
 )
 
 // earlier is a finished backup of the same network and era. Any of its files may be damaged.
@@ -87,7 +88,7 @@ func pieces(all []earlier, shard int) map[string]string {
 }
 
 // keep takes a shard's store from the newest backup that has it whole. It returns the store's date, or 0 if none has.
-func (f *fetch) keep(ctx context.Context, all []earlier, shard int, owned api.Subregions) (began api.Time, _ error) {
+func (f *fetch) keep(ctx context.Context, all []earlier, shard int, owned api.Subregions, authority keys.Authority) (began api.Time, _ error) {
 	for _, e := range all {
 		contents, err := e.contents()
 		if err != nil || len(contents.storeFiles(shard)) == 0 {
@@ -104,6 +105,9 @@ func (f *fetch) keep(ctx context.Context, all []earlier, shard int, owned api.Su
 		}
 		if err = cmp.Or(err, f.complete(ctx, store, f.dir)); !errors.Is(err, errEarlierDamaged) {
 			f.store, f.unsure = store, slices.DeleteFunc(slices.Clone(contents.Unsure), func(s int) bool { return !slices.Contains(owned, s) })
+			if err == nil && contents.Format < sealedFormat {
+				err = f.recut(ctx, contents, shard, authority)
+			}
 			return contents.dateOf(shard), err
 		}
 		if err := os.RemoveAll(f.dir); err != nil {

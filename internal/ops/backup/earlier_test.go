@@ -196,9 +196,7 @@ func TestADeadShardKeepsItsLastWholeStoreAndItsDate(t *testing.T) {
 func TestADeadShardKeepsAStoreOfTheFirstFormat(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	must(t, savePlan(s.network, learnNothing, s.path("old", planDir)))
-	must(t, pebbledisk.Copy(s.stores[1], s.path("old", shardDir(1))))
-	must(t, (&Contents{Format: 1, Began: s.network.Plan.Start.Stamp()}).write(s.path("old")))
+	s.saveAsEarlierRelease("old", 1)
 	s.dead[1].Store(true)
 	s.save("new", Options{})
 	must(t, os.RemoveAll(s.path("old")))

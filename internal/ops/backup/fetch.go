@@ -96,7 +96,7 @@ func (f *fetch) receive(archive *tar.Reader, dir string) (store []file, _ error)
 		} else if err != nil {
 			return nil, err
 		}
-		piece := file{name: fmt.Sprintf("%09d%s", len(store), pieceSuffix), hash: header.Name}
+		piece := file{name: pieceName(len(store)), hash: header.Name}
 		switch {
 		case header.Name == api.BackupRevisions:
 			var known api.Revisions

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/ops/recovery"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 )
 
@@ -23,22 +24,25 @@ type Backup struct {
 	copies *copies
 }
 
-// Open checks a backup.
-func Open(path string) (*Backup, error) {
-	contents, err := check(path)
+// Open checks a backup, and unseals it with one of the keys. It tries those first, since the check reads every file.
+func Open(path string, keys recovery.Keys) (*Backup, error) {
+	contents, err := readContents(path)
 	if err != nil {
+		return nil, err
+	}
+	secret, err := contents.unseal(path, keys)
+	if err != nil {
+		return nil, err
+	}
+	if err := contents.check(path); err != nil {
 		return nil, err
 	}
 	plan, err := deploy.Open(filepath.Join(path, planDir))
 	if err != nil {
 		return nil, err
 	}
-	for shard := range plan.Plan.Shards() {
-		if len(contents.storeFiles(shard)) == 0 {
-			contents.Lacking = append(contents.Lacking, ownedBy(plan.Plan, shard)...)
-		}
-	}
-	return &Backup{Contents: contents, Directory: plan, path: path}, nil
+	contents.findLacking(plan.Plan)
+	return &Backup{Contents: contents, Directory: plan.Unsealed(secret), path: path}, nil
 }
 
 // keptFor is the retention of a network whose backup is so old that most of its readings would expire at once.
@@ -59,29 +63,37 @@ func (b *Backup) Restore(ctx context.Context, path string, field deploy.FieldRea
 		how.Revisions, how.Undated = b.copies.revisions, true
 	}
 	how.Fill = func(shard int, dir string) error {
+		if b.copies == nil {
+			return b.fillStore(ctx, b.path, b.storeFiles(shard), dir)
+		}
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return err
-		} else if b.copies != nil {
-			return b.fillFromCopies(ctx, shard, dir)
 		}
-		names := b.storeFiles(shard)
-		if len(names) > 0 && filepath.Ext(names[0]) == pieceSuffix {
-			return pebbledisk.Assemble(dir, func(yield func([]byte, error) bool) {
-				for _, name := range names {
-					if piece, err := os.ReadFile(filepath.Join(b.path, name)); !yield(piece, errors.Join(err, ctx.Err())) {
-						return
-					}
-				}
-			})
-		}
-		for _, name := range names {
-			if err := errors.Join(ctx.Err(), b.copyFile(b.path, name, filepath.Join(dir, filepath.Base(name)))); err != nil {
-				return err
-			}
-		}
-		return nil
+		return b.fillFromCopies(ctx, shard, dir)
 	}
 	return b.Directory.Restore(ctx, path, how)
+}
+
+// fillStore makes a store in dir from some files of the backup in a folder.
+func (c *Contents) fillStore(ctx context.Context, backup string, names []string, dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if len(names) > 0 && filepath.Ext(names[0]) == pieceSuffix {
+		return pebbledisk.Assemble(dir, func(yield func([]byte, error) bool) {
+			for _, name := range names {
+				if piece, err := os.ReadFile(filepath.Join(backup, name)); !yield(piece, errors.Join(err, ctx.Err())) {
+					return
+				}
+			}
+		})
+	}
+	for _, name := range names {
+		if err := errors.Join(ctx.Err(), c.copyFile(backup, name, filepath.Join(dir, filepath.Base(name)))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // copyFile makes an empty file anew: a store needs some for their names.

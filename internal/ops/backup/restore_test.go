@@ -23,8 +23,8 @@ func TestABackupWithoutItsEmptyFilesIsRestoredOnANewVolume(t *testing.T) {
 	store, err := pebbledisk.Open(filepath.Join(saved, shardDir(0)), pebbledisk.Options{})
 	must(t, err)
 	must(t, store.Close())
-	must(t, savePlan(d, func(*deploy.Root) error { return nil }, filepath.Join(saved, planDir)))
-	must(t, (&Contents{Format: format}).write(saved))
+	must(t, d.SavePlan(filepath.Join(saved, planDir)))
+	must(t, (&Contents{Format: 2}).write(saved))
 
 	removed := 0
 	must(t, filepath.Walk(saved, func(path string, info fs.FileInfo, err error) error {
@@ -49,8 +49,8 @@ func TestNoCommandChangesThePlanInABackup(t *testing.T) {
 	d, err := cluster.Create(t.TempDir(), sc, deploy.Options{})
 	must(t, err)
 	saved, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
-	must(t, savePlan(d, func(*deploy.Root) error { return nil }, filepath.Join(saved, planDir)))
-	must(t, (&Contents{Format: format}).write(saved))
+	must(t, d.SavePlan(filepath.Join(saved, planDir)))
+	must(t, (&Contents{Format: 2}).write(saved))
 	must(t, os.Symlink(filepath.Join(saved, planDir), link))
 	for _, path := range []string{filepath.Join(saved, planDir), link} {
 		plan, err := deploy.Open(path)

@@ -54,6 +54,8 @@ type Directory struct {
 	manifest manifest
 	// keptEra is that of the revisions, unless the manifest is Stamped.
 	keptEra revision.Era
+	// unsealed are the secret files of a backup's directory, which are not on its disk.
+	unsealed PlanFiles
 }
 
 // ErrNoNetwork is why Open fails on a directory in which none was made.

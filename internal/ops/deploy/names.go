@@ -23,9 +23,14 @@ const (
 	machineFile   = "machine.json"
 	// WebhookFile has the webhook that `levee up` was last given. It is part of the plan, so backups have it.
 	WebhookFile = "webhook.json"
-	lockFile    = "lock"
-	truthDir    = "truth"
-	sharesDir   = "hosts"
+	// RecoveryFile names the key to which backups are sealed. RecoveryKeyFile has its private half, and is in no backup.
+	RecoveryFile    = "recovery.json"
+	RecoveryKeyFile = "recovery.key"
+	// oldSalvageFiles are what 0.4.0 had of a lost network, until they are imported.
+	oldSalvageFiles = "storage-*.salvage"
+	lockFile        = "lock"
+	truthDir        = "truth"
+	sharesDir       = "hosts"
 )
 
 // Names in a process's directory.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -40,7 +41,7 @@ type Restoring struct {
 	Undated bool
 }
 
-// Restore makes a network in an empty directory, from a plan that SavePlan wrote.
+// Restore makes a network in an empty directory, from a backup's plan.
 // A restore that breaks off cannot be started, and is finished by making it again.
 func (d *Directory) Restore(ctx context.Context, path string, how Restoring) (*Directory, error) {
 	return d.restorePlan(path, func(restored *Directory) error {
@@ -100,8 +101,12 @@ func (d *Directory) restorePlan(path string, finish func(*Directory) error) (_ *
 		}
 		err = errors.Join(err, left, held.Close())
 	}()
-	wanted := func(name string) bool { return d.defines(name) && !strings.HasPrefix(name, ManifestFile) }
-	if err := d.copyPlan(".", path, wanted); err != nil {
+	plan, err := d.PlanFiles()
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(plan, func(name string, _ []byte) bool { return strings.HasPrefix(name, ManifestFile) })
+	if err := plan.Write(path); err != nil {
 		return nil, err
 	}
 	if err := finish(restored); err != nil {

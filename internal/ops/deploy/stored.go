@@ -19,7 +19,7 @@ const (
 	// Stray is not the network's. Nothing copies it.
 	Stray Kind = iota
 	// Defining is the plan, the keys and the orders. Backups and an upgrade's copies have it, and a restore puts it back.
-	// A process that moves is given its own anew.
+	// A process that moves is given its own anew. A backup seals all but the publicFiles.
 	Defining
 	// Data is a store or the sensors' flash. An upgrade's copy and a move take it. A backup and a restore take a
 	// control store for each shard, which has all that storage has.
@@ -35,12 +35,14 @@ var stored = struct{ top, process map[string]Kind }{
 		ManifestFile: Defining, ScenarioFile: Defining, revisionsFile: Defining, InfoFile: Defining,
 		publicFile: Defining, authorityFile: Defining, operatorFile: Defining, machineFile: Defining,
 		WebhookFile: Defining, "webhook-order.json": Defining, uncheckedFile: Defining, disturbedFile: Defining,
+		RecoveryFile: Defining,
 
 		lockFile: Passing, rootLockFile: Passing, fillingFile: Passing, restoringDir: Passing, sharesDir: Passing,
 		FallbackDir + "*": Passing, fallbackMarkFile: Passing, truthDir: Passing, "load": Passing,
+		RecoveryKeyFile: Passing,
 
 		// What 0.4.0 had of a lost network, until it is imported.
-		"storage-*.salvage": Defining, "lost-network": Passing,
+		oldSalvageFiles: Defining, "lost-network": Passing,
 	},
 	process: map[string]Kind{
 		keysFile: Defining, revisionsFile: Defining, "field-faults.json": Defining,

@@ -24,7 +24,7 @@ import (
 func TestBackupsAndRestoresOfEarlierReleasesOpenWhole(t *testing.T) {
 	ways := map[string]func(t *testing.T, path string) (*deploy.Directory, error){
 		"its backup": func(t *testing.T, path string) (*deploy.Directory, error) {
-			saved, err := backup.Open(filepath.Join(path, "backup"))
+			saved, err := backup.Open(filepath.Join(path, "backup"), nil)
 			if err != nil {
 				return nil, err
 			}
@@ -34,7 +34,7 @@ func TestBackupsAndRestoresOfEarlierReleasesOpenWhole(t *testing.T) {
 			return deploy.Open(filepath.Join(path, "restored"))
 		},
 	}
-	for _, commit := range []string{"99ce283", "2a44dd6", "ae4e430"} {
+	for _, commit := range []string{"99ce283", "2a44dd6", "ae4e430", "49f4b48"} {
 		for name, open := range ways {
 			t.Run(commit+"/"+name, func(t *testing.T) {
 				t.Parallel()

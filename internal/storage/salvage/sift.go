@@ -168,15 +168,15 @@ func (s *sifting) take(subregion int, r segment.Reading, lockedOut bool) {
 // segments gives the same readings the same bytes, so that an import which is repeated makes no other segments.
 func (s *sifting) segments() (all []*segment.Segment) {
 	for in, readings := range s.taken {
-		slices.SortFunc(readings, func(a, b segment.Reading) int {
-			return cmp.Or(cmp.Compare(a.Sensor, b.Sensor), cmp.Compare(a.Period, b.Period), cmp.Compare(a.Value, b.Value), cmp.Compare(a.X, b.X))
-		})
+		slices.SortFunc(readings, compareReadings)
 		all = append(all, &segment.Segment{Interval: in, Readings: slices.Compact(readings)})
 	}
-	slices.SortFunc(all, func(a, b *segment.Segment) int {
-		return segment.Compare(segment.ID{Interval: a.Interval}, segment.ID{Interval: b.Interval})
-	})
+	slices.SortFunc(all, func(a, b *segment.Segment) int { return compareIntervals(a.Interval, b.Interval) })
 	return all
+}
+
+func compareReadings(a, b segment.Reading) int {
+	return cmp.Or(cmp.Compare(a.Sensor, b.Sensor), cmp.Compare(a.Period, b.Period), cmp.Compare(a.Value, b.Value), cmp.Compare(a.X, b.X))
 }
 
 // Left describes a genuine reading that cannot be taken. Its sensor need not be in the plan.

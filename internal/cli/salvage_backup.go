@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"example.com/levee/internal/ops/backup"
+	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/storage/salvage"
+)
+
+// salvageBackup writes a backup's readings to a new CSV file, which is whole and on disk if it exists. It needs no key.
+func salvageBackup(cmd *cobra.Command, from, out string) error {
+	saved, err := backup.OpenStores(from)
+	if err != nil {
+		return err
+	}
+	public, err := saved.Directory.FirstPublicKeys()
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(out+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	plan := saved.Directory.Plan
+	table := salvage.NewTable(file, plan, public)
+	authority := func() (ed25519.PublicKey, error) { return public.Authority, nil }
+	keptDir, answers := out+".kept", map[string]bool{}
+	var damage error
+	for shard := 0; shard < plan.Shards() && err == nil; shard++ {
+		var leftOut error
+		leftOut, err = saved.Read(cmd.Context(), shard, filepath.Dir(out), func(store string) error {
+			unread := pebbledisk.Read(store, func(scan disk.Scanner) error { return table.Add(scan, plan.Owned(plan.ReplicasOf(shard)[0])) })
+			damage = errors.Join(damage, unread, salvageKept(store, authority, keptDir, answers))
+			return errors.Join(table.Flush(), cmd.Context().Err())
+		})
+		damage = errors.Join(damage, leftOut)
+	}
+	if err := errors.Join(err, table.Flush(), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	if err := errors.Join(os.Rename(file.Name(), out), files.Sync(filepath.Dir(out))); err != nil {
+		return err
+	}
+	printBackup(cmd.OutOrStdout(), "Read", saved.Contents, from)
+	cmd.Printf("Wrote %s to %s. The Authority has signed %d. The other %d were not yet sealed, and nothing has checked that their sensors made them.\n"+
+		"The file says nothing of what is missing.\n", count(table.Signed+table.Unchecked, "reading"), out, table.Signed, table.Unchecked)
+	if len(answers) > 0 {
+		cmd.Printf("Wrote %s into %s, for 'levee verify'.\n", count(len(answers), "kept answer"), keptDir)
+	}
+	if damage != nil {
+		return exitError{3, fmt.Errorf("the file may lack readings: %w", damage)}
+	} else if len(saved.Missed) > 0 {
+		return exitError{status: 3}
+	}
+	return nil
+}

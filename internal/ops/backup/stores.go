@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"example.com/levee/internal/ops/deploy"
+)
+
+// Stores is what anybody can read of a backup: its readings and kept answers. It needs no key.
+type Stores struct {
+	*Contents
+	// Directory has the plan, but perhaps none of its secrets.
+	Directory *deploy.Directory
+	path      string
+}
+
+// OpenStores does not refuse a backup that is damaged, since most of it may still be read.
+func OpenStores(path string) (*Stores, error) {
+	contents, err := readContents(path)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := deploy.Open(filepath.Join(path, planDir))
+	if err != nil {
+		return nil, err
+	}
+	contents.findLacking(plan.Plan)
+	return &Stores{Contents: contents, Directory: plan, path: path}, nil
+}
+
+// Read makes a shard's store in a new folder under scratch, for as long as use takes.
+// It leaves out the files that are damaged, and returns what they were.
+func (s *Stores) Read(ctx context.Context, shard int, scratch string, use func(store string) error) (damage, err error) {
+	names := slices.DeleteFunc(s.storeFiles(shard), func(name string) bool {
+		err := s.checkFile(s.path, name)
+		damage = errors.Join(damage, err)
+		return err != nil
+	})
+	if len(names) == 0 {
+		return errors.Join(damage, fmt.Errorf("the backup has no store for subregions %v", ownedBy(s.Directory.Plan, shard))), nil
+	}
+	store, err := os.MkdirTemp(scratch, "levee-store-")
+	if err != nil {
+		return damage, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(store)) }()
+	if err := s.fillStore(ctx, s.path, names, store); err != nil {
+		return damage, err
+	}
+	return damage, use(store)
+}
