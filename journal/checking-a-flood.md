@@ -30,7 +30,7 @@ They ran in turn on six cores, while other work kept the rest of the machine bus
 | And shelves | 28, 29 | 46, 47 | 20 |
 | And all cores, deeper queues of decoded entries, and each subregion's rules worked out once | 21, 22 | 46, 48 | 20 |
 
-Recording an answer of about 27,000 rows takes 0.8 to 1 ms (`BenchmarkRecordingAFloodsAnswer`), a third of it in hashing and finding the ends of rows.
+Recording an answer of about 27,000 rows took 1.0 ms, and 2.5 ms on cores that were busy (`BenchmarkRecordingAFloodsAnswer`). Over a third of it is hashing and finding the ends of rows.
 
 At 200 subregions, twelve minutes had 41,285 answers, 30,671 labels and 1.66 billion rows. The check took 52 and 69 s, and 1.4 GB. The recording was 86 MB, and the truth 440 MB. The load took 0.3 cores.
 That run had 50 queries a second, 21 streams, 2 consoles and 3 lists a second. 500 queries a second, 35 minutes and 1,000 subregions were not run.
@@ -42,7 +42,7 @@ One in 250 of the truth's readings was then removed, moved, changed or doubled. 
 ## What stands in the way
 
 By a profile before the last step, about 30% of the CPU decodes JSON: streams' events, on one core, and the truth. Matching a row takes 14 ns, which is mostly reading 80 bytes from memory.
-A label of a stream matches all its rows again, although few have changed. That is over half of the rows, and grows with the levee. Streams beyond the first 16 of each sort are still only measured.
+A label of a stream matches all its rows again, although few have changed. That is over half of the time spent on parts, and grows with the levee. Streams beyond the first 16 of each sort are still only measured.
 
 ## Wrong guesses
 
