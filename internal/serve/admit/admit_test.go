@@ -3,6 +3,7 @@ package admit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
 	"sync"
 	"testing"
@@ -157,7 +158,7 @@ func TestACrowdDoesNotDelay(t *testing.T) {
 }
 
 func TestNoLaneShutsOutAnother(t *testing.T) {
-	all := []Client{{Duty: true, Round: true}, {Duty: true}, {Round: true}, {}}
+	all := []Client{{Duty: true, Round: true}, {Duty: true}, {Round: true}, {}, {Essential: true}}
 	for _, greedy := range all {
 		synctest.Test(t, func(t *testing.T) {
 			g := New(limits)
@@ -194,10 +195,15 @@ func TestLargeAnswersOnDutyLeaveMemoryForSmallOnes(t *testing.T) {
 	if err := small.Hold(20); err != nil {
 		t.Fatal(err)
 	}
-	for i := 0; ; i++ {
-		if large, _ := g.Enter(Client{Name: strconv.Itoa(i), Duty: true}); large.Hold(10) != nil {
-			break
+	fill := func(bytes int64) (taken int) {
+		for ; ; taken++ {
+			if p, _ := g.Enter(Client{Name: fmt.Sprint(bytes, taken), Duty: true}); p.Hold(bytes) != nil {
+				return taken
+			}
 		}
+	}
+	if large, lesser := fill(40), fill(10); large < 15 || lesser < 10 {
+		t.Errorf("%d large answers on duty leave room for %d small ones", large, lesser)
 	}
 	another, _ := g.Enter(Client{Name: "another"})
 	if err := errors.Join(small.Work(t.Context()), another.Hold(20)); err != nil {

@@ -9,6 +9,8 @@ const (
 	dutyQueries
 	otherRounds
 	otherQueries
+	// longWork is the rest of answers that have begun. None of it is refused, so its backlog must be no query's.
+	longWork
 	lanes
 )
 
@@ -20,6 +22,8 @@ func (c Client) lane() lane {
 		return dutyQueries
 	case c.Round:
 		return otherRounds
+	case c.Essential:
+		return longWork
 	}
 	return otherQueries
 }

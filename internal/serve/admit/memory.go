@@ -11,8 +11,10 @@ import (
 // that have kept theirs longest are cut off, so slow readers lock nobody out.
 type memory struct {
 	free int64
-	// reserve is kept for the clients on duty, and floor for the others, who have offDuty.
-	reserve, floor, offDuty int64
+	// reserve is kept for the clients on duty, and floor for the others.
+	reserve, floor int64
+	// onDuty and offDuty are what each of those have.
+	onDuty, offDuty int64
 	// patience is how long a download may wait for its client before it counts as slow.
 	patience time.Duration
 	holders  map[*Permit]struct{}
@@ -53,7 +55,7 @@ func (m *memory) grow(p *Permit, bytes int64) bool {
 	// A large answer leaves room for small ones, and a client for others.
 	own := p.account.bytes - p.bytes
 	needed := m.withMargin(bytes) - p.bytes + own + m.keptFrom(p, bytes)
-	if p.setAside == 0 { // or large answers would take the room for the first in line as fast as it is made
+	if p.setAside == 0 && (!p.account.Duty || m.isLarge(bytes)) { // or large answers would take the room for the first in line as fast as it is made
 		needed += min(p.lane.owed.firstNeeds, 16*bytes)
 	}
 	if needed > m.free && !m.makeRoom(p, needed) {
@@ -63,9 +65,11 @@ func (m *memory) grow(p *Permit, bytes int64) bool {
 	return true
 }
 
-// keptFrom returns the memory that a request which wants so many bytes must leave to the other lanes.
+// keptFrom returns the memory that a request which wants so many bytes must leave to those of other sorts.
 func (m *memory) keptFrom(p *Permit, bytes int64) int64 {
 	switch {
+	case p.account.Duty && m.isLarge(bytes): // together they leave the reserve to small ones
+		return max(0, m.floor-m.offDuty) + min(m.reserve, m.onDuty-p.bytes)
 	case p.account.Duty:
 		return max(0, m.floor-m.offDuty)
 	case m.offDuty-p.bytes+bytes <= m.floor:
@@ -76,12 +80,16 @@ func (m *memory) keptFrom(p *Permit, bytes int64) int64 {
 	return m.reserve
 }
 
+func (m *memory) isLarge(bytes int64) bool { return bytes > m.reserve/4 }
+
 func (m *memory) withMargin(bytes int64) int64 { return bytes + min(bytes, m.reserve/4) }
 
 func (m *memory) set(p *Permit, bytes int64) {
 	m.free -= bytes - p.bytes
 	p.account.bytes += bytes - p.bytes
-	if !p.account.Duty {
+	if p.account.Duty {
+		m.onDuty += bytes - p.bytes
+	} else {
 		m.offDuty += bytes - p.bytes
 	}
 	p.bytes = bytes

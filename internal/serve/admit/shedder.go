@@ -84,9 +84,9 @@ func (s *Shedder) Observe(lag time.Duration) {
 	sorted := s.lags
 	slices.Sort(sorted[:])
 	short := min(lag, sorted[len(sorted)/2]) > mostLag
-	for lane := range lanes {
+	for lane := range longWork { // which is never shed
 		t := &s.lanes[lane]
-		t.step(short && !slices.ContainsFunc(s.lanes[lane+1:], t.outlasts))
+		t.step(short && !slices.ContainsFunc(s.lanes[lane+1:longWork], t.outlasts))
 	}
 }
 
