@@ -27,6 +27,15 @@ func (m *Missed) Join(o *Missed) *Missed {
 	return &Missed{slices.Compact(subregions), min(m.From, o.From), max(m.To, o.To)}
 }
 
+// Covers reports whether a reading lies in what is missed. Nothing lies in a nil Missed.
+func (m *Missed) Covers(r Reading) bool {
+	if m == nil || r.Time <= m.From || r.Time > m.To {
+		return false
+	}
+	_, found := slices.BinarySearch(m.Subregions, r.Subregion)
+	return found
+}
+
 // SpanOf returns the least that covers some entries, or nil.
 func SpanOf(e Entries) (m *Missed) {
 	cover := func(subregion int, taken Time) {

@@ -40,7 +40,7 @@ type Feed struct {
 	// missed goes with the next label.
 	missed *api.Missed
 	lapses api.Lapses
-	// unshown has where the window began when a reader first joined without a part.
+	// unshown has, for some parts, the time after which a reader may lack rows until an answer has the part.
 	unshown map[int]api.Time
 }
 
@@ -50,6 +50,8 @@ type news struct {
 	after Round
 	// missed is from late news.
 	missed *api.Missed
+	// expected is from Expect.
+	expected *api.Missed
 	// late says that it was sent as late, and joined that readers have joined since.
 	late, joined bool
 }
@@ -121,6 +123,7 @@ func (f *Feed) Confirm(r Round, a *api.Answer) (*api.Change, *api.Labeling) {
 	first := f.confirmed == 0
 	f.confirmed = r
 	late := f.passedUnsent(a.From)
+	f.awaitExpected(r)
 	f.recent = slices.DeleteFunc(f.recent, func(n news) bool { return n.after < r })
 	next := standingOf(a, f.Choice)
 	next.keepUnanswered(&f.standing)

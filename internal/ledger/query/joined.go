@@ -12,12 +12,35 @@ func (f *Feed) Joined() {
 		}
 	}
 	for _, p := range f.standing.Subregions {
-		if _, noted := f.unshown[p.Subregion]; !noted && p.Label == api.Unavailable && p.Expected == 0 {
-			if f.unshown == nil {
-				f.unshown = map[int]api.Time{}
-			}
-			f.unshown[p.Subregion] = f.standing.From
+		if p.Label == api.Unavailable && p.Expected == 0 {
+			f.noteUnshown(p.Subregion, f.standing.From)
 		}
+	}
+}
+
+// Expect says that there may be rows which no news will bring, but any round that begins from now on.
+// If the window passes some of their time before such a round has their subregion, that is missed.
+func (f *Feed) Expect(rows *api.Missed) {
+	f.recent = append(f.recent, news{after: f.begun, expected: rows})
+}
+
+// awaitExpected takes up what was expected before a round began.
+func (f *Feed) awaitExpected(r Round) {
+	for _, n := range f.recent {
+		if n.expected != nil && n.after < r {
+			for _, s := range n.expected.Subregions {
+				f.noteUnshown(s, n.expected.From)
+			}
+		}
+	}
+}
+
+func (f *Feed) noteUnshown(subregion int, from api.Time) {
+	if f.unshown == nil {
+		f.unshown = map[int]api.Time{}
+	}
+	if earlier, noted := f.unshown[subregion]; !noted || from < earlier {
+		f.unshown[subregion] = from
 	}
 }
 

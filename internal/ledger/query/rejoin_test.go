@@ -91,3 +91,18 @@ func TestWhatEveryReaderHasIsNotLateAsTheWindowPassesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsThatAreLeftToARoundAreMissedIfTheWindowPassesThemFirst(t *testing.T) {
+	for from, want := range map[api.Time]*api.Missed{1900: nil, 2500: {Subregions: []int{0}, From: 2000, To: 2500}} {
+		var f Feed
+		earlier := f.Begin()
+		f.Expect(&api.Missed{Subregions: []int{0}, From: 2000, To: 50_000})
+		f.Confirm(earlier, minuteFrom(1000, api.Entries{})) // it began too soon to count
+		if _, label := f.Confirm(f.Begin(), minuteFrom(from, api.Entries{})); !reflect.DeepEqual(label.Missed, want) {
+			t.Errorf("with a window from %d, %+v is missed", from, label.Missed)
+		}
+		if _, label := f.Confirm(f.Begin(), minuteFrom(3000, api.Entries{})); label.Missed != nil {
+			t.Errorf("after a round has had them, %+v is missed", label.Missed)
+		}
+	}
+}

@@ -79,7 +79,7 @@ func (f *feed) ask(c *call, r *round) (err error) {
 		return err
 	}
 	defer r.permit.Rest()
-	c.permit = r.permit
+	c.permit, c.getsSheets = r.permit, true
 	q.Sliding, q.Sheets = f.query.Last != 0, true
 	if !s.ownsAll(q.Subregions) {
 		q.Held = sheet.MarksOf(r.held)

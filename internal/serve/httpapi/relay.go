@@ -17,7 +17,25 @@ const (
 	relayPause = 500 * time.Millisecond
 	// relayWait is how long the first round for a reader who resumes may wait for those streams. It then has all that it missed before its first label.
 	relayWait = 250 * time.Millisecond
+	// relayedEdge is how much of the start of its window the first answer of such a stream has rows for.
+	relayedEdge = 15 * time.Second
 )
+
+// leftToRounds returns where rows are left out of the first answer of a stream at another shard, or nil. They would be most of a
+// flood's, and the next round has them. The feed needs only the fresh ones, those that the window is about to pass, and
+// those of an unavailable part, which another replica may lack.
+func leftToRounds(a *api.Answer) *api.Missed {
+	left := &api.Missed{From: a.From + api.Time(relayedEdge.Milliseconds()), To: a.Watermark}
+	for _, p := range a.Subregions {
+		if p.Label != api.Unavailable {
+			left.Subregions = append(left.Subregions, p.Subregion)
+		}
+	}
+	if left.From >= left.To || left.Subregions == nil {
+		return nil
+	}
+	return left
+}
 
 var errNotRelayed = errors.New("the shard's stream has yet to begin")
 
@@ -26,6 +44,8 @@ type relayedNews struct {
 	shard int
 	api.Entries
 	late query.Late
+	// leftOut is where a first answer has left the rows to the rounds, or nil.
+	leftOut *api.Missed
 	// position is that of a label, or nil.
 	position *resume.Position
 	// untold says that the shard cannot tell what has been missed, since any reader began.
@@ -63,6 +83,7 @@ func (f *feed) relay(ctx context.Context, share query.ShardSplit, relayed chan<-
 			switch {
 			case e.Answer != nil:
 				news.Pending, news.Readings = append(e.Answer.Pending, api.BandsOf(e.Answer.Gaps)...), e.Answer.Readings
+				news.leftOut = leftToRounds(e.Answer)
 			case e.Change != nil:
 				news.Pending, news.Readings = append(e.Change.Pending, api.BandsOf(e.Change.Gaps)...), e.Change.Readings
 				news.late.Entries = *cmp.Or(e.Change.Late, new(api.Entries))
@@ -92,6 +113,9 @@ func (f *feed) hearRelayed(news relayedNews) error {
 		f.relayed[news.shard] = *news.position
 	}
 	f.untold = f.untold || news.untold
+	if news.leftOut != nil {
+		f.events.Expect(news.leftOut)
+	}
 	return f.postNews(news.late, news.Entries)
 }
 

@@ -41,6 +41,8 @@ type call struct {
 	permit *admit.Permit
 	// admitted is set once the call has been to the shedder, so that it waits there only once.
 	admitted bool
+	// getsSheets is set for a stream's round.
+	getsSheets bool
 	// date is the present as the clock was judged, for a route that reads the ledger. A later reading may have leapt.
 	date    roster.Time
 	arrived time.Time

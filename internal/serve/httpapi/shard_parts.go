@@ -17,6 +17,8 @@ const (
 	packedType  = "application/vnd.levee.packed"
 	// A packed gap has about packedGap bytes, and a row packedRow. Unpacked, neither takes much over packedGrowth times as many.
 	packedGap, packedRow, packedGrowth = 24, 12, 8
+	// Sheets are copied, and stay packed.
+	sheetGrowth = 2
 )
 
 // parts is one shard's share of an answer. At most one of the first three is set.
@@ -42,7 +44,11 @@ func (p *parts) charge(c *call) (err error) {
 	if p.arrow != nil {
 		bytes = len(p.arrow.Body)
 	}
-	if p.giveBack, err = c.permit.Borrow(packedGrowth * int64(bytes)); err != nil {
+	growth := packedGrowth
+	if c.getsSheets {
+		growth = sheetGrowth
+	}
+	if p.giveBack, err = c.permit.Borrow(int64(growth * bytes)); err != nil {
 		*p = parts{}
 	}
 	return err

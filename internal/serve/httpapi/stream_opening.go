@@ -151,7 +151,14 @@ func (o *opening) writeAnswer(c *call, conn outlet, latest time.Time) error {
 		return err
 	}
 	rows := make([]api.Reading, 0, min(openingRows, o.answer.MostRows()))
+	var leftOut *api.Missed
+	if c.URL.Path == shardStreamPath {
+		leftOut = leftToRounds(o.answer.Head)
+	}
 	for r := range o.answer.Rows() {
+		if leftOut.Covers(r) {
+			continue
+		}
 		if rows = append(rows, r); len(rows) == openingRows {
 			if err := answer.WriteRows(rows); err != nil {
 				return err

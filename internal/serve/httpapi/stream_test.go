@@ -16,6 +16,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/ledger/sheet"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -299,5 +300,68 @@ func TestAStreamOfAStretchEndsWhenThatIsRedefined(t *testing.T) {
 	}
 	if goesOnAfter(roster.Amendment{Edition: 2, Stretches: &api.Stretches{{Name: "Pump house", Subregions: api.Span(2, 4)}}}) {
 		t.Error("it goes on with the old subregions")
+	}
+}
+
+func TestAStreamIsRefusedByWhatItCostsOneShardAndNotByItsWidth(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled, longLived)
+	s := w.servers[0]
+	q := must(s.resolve(standing(0, subregions-1).Query))
+	for ; s.costOf(&q) <= mostRoundCost; q.From = q.From.Add(-time.Hour) {
+	}
+	if s.feeds.costsTooMuch(q) {
+		t.Errorf("%v of two shards is refused", q.To.Sub(q.From))
+	}
+	if q.From = q.From.Add(-2 * q.To.Sub(q.From)); !s.feeds.costsTooMuch(q) {
+		t.Errorf("%v of two shards is not", q.To.Sub(q.From))
+	}
+}
+
+func TestAnotherShardsStreamBeginsWithoutTheRowsThatARoundWillBring(t *testing.T) {
+	t.Parallel()
+	w, q := newWorld(t, settled), standing(4, 7)
+	q.Above = nil
+	whole := w.follow(w.client(0), q)("a label", labelled).Answer
+	path := shardStreamPath + "?" + q.Values().Encode()
+	for e := range w.servers[0].peers.clients().byShard[1].client.EventsAt(t.Context(), path) {
+		if e.Answer == nil {
+			continue
+		}
+		left := leftToRounds(e.Answer)
+		if len(e.Answer.Readings) == 0 || slices.ContainsFunc(e.Answer.Readings, left.Covers) || !slices.ContainsFunc(whole.Readings, left.Covers) {
+			t.Errorf("it has %d rows, where a reader has %d, and leaves out %+v", len(e.Answer.Readings), len(whole.Readings), left)
+		}
+		return
+	}
+	t.Error("it was refused")
+}
+
+func TestOtherShardsRowsAreCountedOnceForAllFeeds(t *testing.T) {
+	b := borrowedSheets{owned: roster.Span{First: 0, Last: 3}, feeds: map[sheet.Sheet]int{}}
+	of := func(subregion int, v roster.Value) sheet.Sheet {
+		return sheet.New(subregion, 1, []sheet.Row{sheet.RowOf(0, 0, v, 0)})
+	}
+	first, second := []sheet.Sheet{of(3, 1), of(4, 1)}, []sheet.Sheet{of(4, 2)}
+	for _, step := range []struct {
+		before, after []sheet.Sheet
+		counted       int
+	}{{nil, first, 1}, {nil, first, 1}, {first, second, 2}, {first, nil, 1}, {second, nil, 0}} {
+		if b.replace(step.before, step.after); b.bytes != step.counted*sheet.Bytes(second[0]) || len(b.feeds) != step.counted {
+			t.Fatalf("%d bytes are counted for %d sheets", b.bytes, step.counted)
+		}
+	}
+}
+
+func TestAProcessDoesNotTakeItsOwnDelayForDistance(t *testing.T) {
+	var trips recentLeast
+	began := time.Now()
+	for _, step := range []struct{ after, trip, want time.Duration }{
+		{0, 0, 0}, {time.Second, time.Millisecond, time.Millisecond}, {spell / 2, time.Second, time.Millisecond},
+		{spell + time.Minute, time.Second, time.Millisecond}, {2*spell + 2*time.Minute, time.Second, time.Second},
+	} {
+		if got := trips.note(began.Add(step.after), step.trip); got != step.want {
+			t.Errorf("after %v it is %v, not %v", step.after, got, step.want)
+		}
 	}
 }

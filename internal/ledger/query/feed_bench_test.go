@@ -1,0 +1,77 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/ledger/sheet"
+	"example.com/levee/internal/proto/roster"
+)
+
+// BenchmarkALabelOfAFlood is the work of a process that merges other shards' rounds, for ten minutes of 95 alarming sensors a
+// subregion: it names what it holds, restores the reply, and finds the change. The shards' own work is not timed.
+func BenchmarkALabelOfAFlood(b *testing.B) {
+	for _, subregions := range []int{16, 200, 1600} {
+		b.Run(fmt.Sprint(subregions, " subregions"), func(b *testing.B) {
+			plan, err := roster.NewPlan(roster.DefaultConfig(0, subregions))
+			if err != nil {
+				b.Fatal(err)
+			}
+			flood := flood{plan: plan, whole: map[[2]int]sheet.Sheet{}}
+			feed, now := Feed{Choice: &sheet.Choice{Plan: plan, Values: roster.AllValues}}, roster.Time(time.Hour)
+			feed.Confirm(feed.Begin(), flood.at(now))
+			for b.Loop() {
+				held := feed.Sheets()
+				marks := sheet.MarksOf(held)
+				b.StopTimer()
+				now = now.Add(AskEvery)
+				a := flood.at(now)
+				a.Sheets = sheet.Abridge(a.Sheets, marks)
+				b.StartTimer()
+				if a.Sheets, err = sheet.Restore(a.Sheets, held); err != nil {
+					b.Fatal(err)
+				}
+				if change, _ := feed.Confirm(feed.Begin(), a); change.Len() < subregions || change.Gone.Len() < subregions {
+					b.Fatalf("%d rows came and %d went", change.Len(), change.Gone.Len())
+				}
+			}
+		})
+	}
+}
+
+type flood struct {
+	plan *roster.Plan
+	// whole has the sheets of the periods that have ended.
+	whole map[[2]int]sheet.Sheet
+}
+
+func (f *flood) at(now roster.Time) *api.Answer {
+	from := now.Add(-10 * time.Minute)
+	a := &api.Answer{Label: api.Complete, From: from.Stamp(), To: now.Stamp(), Watermark: now.Stamp()}
+	for s := range f.plan.Subregions() {
+		a.Subregions = append(a.Subregions, api.Part{Subregion: s, Label: api.Complete})
+		for p := f.plan.PeriodAt(from); p <= f.plan.PeriodAt(now); p++ {
+			a.Sheets = append(a.Sheets, f.sheetAt(s, p, now))
+		}
+	}
+	return a
+}
+
+func (f *flood) sheetAt(s int, p roster.Period, now roster.Time) sheet.Sheet {
+	const sensors = 95
+	if whole, found := f.whole[[2]int{s, int(p)}]; found {
+		return whole
+	}
+	var rows []sheet.Row
+	for i := int64(0); i < sensors && i*315 <= now.Sub(f.plan.PeriodStart(p)).Milliseconds(); i++ {
+		rows = append(rows, sheet.RowOf(i*315, roster.SensorID(i), 900, 0))
+	}
+	made := sheet.New(s, p, slices.Clip(rows))
+	if len(rows) == sensors {
+		f.whole[[2]int{s, int(p)}] = made
+	}
+	return made
+}
