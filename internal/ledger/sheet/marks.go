@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -107,16 +108,33 @@ func (ms Marks) Within(first, last int) Marks {
 }
 
 // Abridge puts a bare mark in the place of each run of sheets that the asker holds. It works in place.
+//
+// Runs that follow each other share one, and it has no hash. So most are the same from one round to the next, and cost little to intern.
 func Abridge(sheets []Sheet, held Marks) []Sheet {
 	abridged, rest := sheets[:0], sheets
 	room := make([]byte, 0, markBytes)
-	for i := range held.len() {
-		m := held.at(i)
-		if first, end := m.span(rest); first < end && string(appendMarkOfRun(room, rest[first:end])) == string(m) {
-			abridged = append(append(abridged, rest[:first]...), unique.Make(string(m)))
-			rest = rest[end:]
+	// oldest and newest are the ends of the marks in a row that have matched, or empty.
+	var oldest, newest mark
+	endRun := func() {
+		if oldest != "" {
+			abridged = append(abridged, unique.Make(string(appendMark(room, oldest.subregion(), oldest.first(), newest.last(), [sha256.Size]byte{}))))
 		}
+		oldest = ""
 	}
+	for all := string(held); len(all) >= markBytes; all = all[markBytes:] {
+		m := mark(all[:markBytes])
+		first, end := m.span(rest)
+		if first >= end || string(appendMarkOfRun(room, rest[first:end])) != string(m) {
+			endRun()
+			continue
+		}
+		if first > 0 || oldest != "" && oldest.subregion() != m.subregion() {
+			endRun()
+		}
+		abridged, rest = append(abridged, rest[:first]...), rest[end:]
+		oldest, newest = cmp.Or(oldest, m), m
+	}
+	endRun()
 	return append(abridged, rest...)
 }
 

@@ -42,6 +42,7 @@ func TestAShardSendsLittleMoreThanWhatHasChanged(t *testing.T) {
 		"a fresh reading":  {window(10, 30, map[roster.Period]Row{30: late}), 1},
 		"a late reading":   {window(10, 30, map[roster.Period]Row{27: late}), 4},
 		"the window moves": {window(11, 31, nil), 2},
+		"one has vanished": {slices.Delete(window(10, 30, nil), 19, 20), 0},
 		"an empty replica": {nil, 0},
 	} {
 		reply := Abridge(slices.Clone(c.now), MarksOf(held))
@@ -52,6 +53,14 @@ func TestAShardSendsLittleMoreThanWhatHasChanged(t *testing.T) {
 	}
 	if all := MarksOf(held); all.len() != 10 || !slices.Equal(all.Within(1, 5), MarksOf(Within(held, 1, 1))) {
 		t.Errorf("%d marks name %d sheets", all.len(), len(held))
+	}
+}
+
+func TestASheetBetweenTwoThatAreHeldKeepsItsPlace(t *testing.T) {
+	now := window(10, 12, nil)
+	held := slices.Delete(slices.Clone(now), 1, 2)
+	if restored, err := Restore(Abridge(slices.Clone(now), MarksOf(held)), held); err != nil || !slices.Equal(restored, now) {
+		t.Errorf("%d of %d are restored: %v", len(restored), len(now), err)
 	}
 }
 
