@@ -48,8 +48,12 @@ func (d *duck) execute(statement string) error {
 	return nil
 }
 
-func (d *duck) write(query, path string) error {
-	return d.execute(fmt.Sprintf("copy (%s) to '%s' (format csv, header false, use_tmp_file false)", query, path))
+const asCSV = "format csv, header false"
+
+func (d *duck) write(query, path string) error { return d.writeAs(asCSV, query, path) }
+
+func (d *duck) writeAs(format, query, path string) error {
+	return d.execute(fmt.Sprintf("copy (%s) to '%s' (%s, use_tmp_file false)", query, path, format))
 }
 
 // rows returns a query's result, sorted.

@@ -10,6 +10,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -64,31 +65,41 @@ type result struct {
 	gaps  int
 }
 
+// get reads a whole reply into l.body.
+func (l *levee) get(ctx context.Context, path string, params url.Values) (api.Label, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, l.config.Servers[0]+"/v1/"+path+"?"+params.Encode(), nil)
+	if err != nil {
+		return "", err
+	}
+	request.Header.Set("Authorization", "Bearer "+l.config.Token)
+	l.body.Reset()
+	response, err := l.http.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	_, err = l.body.ReadFrom(response.Body)
+	label := api.Label(response.Header.Get(api.LabelHeader))
+	switch {
+	case err != nil:
+	case response.StatusCode != http.StatusOK:
+		err = fmt.Errorf("%s: %.300s", response.Status, l.body.Bytes())
+	case label == api.Unavailable:
+		err = errUnavailable
+	}
+	return label, err
+}
+
 func (l *levee) ask(ctx context.Context, q question) (result, error) {
 	params := q.Values()
 	if q.path == "readings" {
 		params.Set("format", "csv")
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, l.config.Servers[0]+"/v1/"+q.path+"?"+params.Encode(), nil)
-	if err != nil {
-		return result{}, err
-	}
-	request.Header.Set("Authorization", "Bearer "+l.config.Token)
-	l.body.Reset()
 	began := time.Now()
-	response, err := l.http.Do(request)
-	if err != nil {
-		return result{}, err
-	}
-	defer response.Body.Close()
-	_, err = l.body.ReadFrom(response.Body)
-	r := result{took: time.Since(began), label: api.Label(response.Header.Get(api.LabelHeader))}
+	label, err := l.get(ctx, q.path, params)
+	r := result{took: time.Since(began), label: label}
 	switch {
 	case err != nil:
-	case response.StatusCode != http.StatusOK:
-		err = fmt.Errorf("%s: %.300s", response.Status, l.body.Bytes())
-	case r.label == api.Unavailable:
-		err = errUnavailable
 	case q.path == "overview":
 		err = r.readOverview(l.body.Bytes())
 	case q.path == "series":

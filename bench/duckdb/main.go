@@ -6,6 +6,11 @@
 //
 // It asks nine fixed queries, and then random ones. Levee's time is that of one HTTP request, until its last byte,
 // while the network goes on reporting. DuckDB has a still copy, in a process that stays open, and writes CSV to /dev/null.
+//
+// With -flood it compares instead the CPU that each needs for the answers of a flood, in each of its formats:
+//
+//	levee up calm --past 20m --set past.originals=20m --set values.pressure.mean=101.3 --dir wet &
+//	go run ./bench/duckdb -dir wet -duckdb /path/to/duckdb -flood
 package main
 
 import (
@@ -25,6 +30,7 @@ type options struct {
 	dir, duckdb, copy string
 	random, rounds    int
 	seed              uint64
+	flood             bool
 }
 
 func main() {
@@ -35,6 +41,7 @@ func main() {
 	flag.IntVar(&o.random, "random", 40, "how many random queries to ask")
 	flag.IntVar(&o.rounds, "rounds", 3, "how many times to time each system, in turn, after one run that is not timed")
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(100_000), "of the random queries")
+	flag.BoolVar(&o.flood, "flood", false, "compare the CPU for large answers about ten minutes")
 	flag.Parse()
 	log.SetFlags(log.Ltime)
 	if err := run(context.Background(), o); err != nil {
@@ -70,6 +77,9 @@ func run(ctx context.Context, o options) error {
 		return err
 	}
 	fmt.Printf("%d rows of %d subregions over %.1f days, seed %d\n", all.rows, all.subregions, float64(all.to-all.from)/float64(day), o.seed)
+	if o.flood {
+		return compareFloods(ctx, l, d, all, o)
+	}
 	if err := compare(ctx, l, d, fixedQuestions(all), o.rounds); err != nil {
 		return err
 	}

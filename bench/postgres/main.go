@@ -8,7 +8,7 @@
 //
 // It starts the networks that the workloads need, each of full size with a quarter of an hour
 // already in its logs. Levee keeps taking readings throughout. PostgreSQL has a still copy, the
-// best of four indexes, and the cores to itself.
+// best of six indexes, and the cores to itself.
 //
 // Starting a network takes two minutes. To measure one cell in seconds, keep one running:
 //

@@ -37,6 +37,8 @@ const (
 	thinned condition = "thinned"
 	// stricken has a dead storage node, and another that hides readings.
 	stricken condition = "stricken"
+	// flooded has had 95% of its pressures above 80 kPa since it began, which gives the example answer 30,000 rows.
+	flooded condition = "flooded"
 
 	deadShare = 0.09
 )
@@ -152,6 +154,10 @@ func (n *network) fill(ctx context.Context, o options, c condition) error {
 	}
 	sc.Past = scenario.CalmPast(o.window * 3 / 2)
 	sc.Past.Originals = sc.Past.For
+	if c == flooded {
+		const spreadsAbove = 1.645 // which leaves 5% below
+		sc.Values.Pressure.Mean = 80 + spreadsAbove*sc.Values.Pressure.Spread
+	}
 	if c == stricken {
 		sc.Attackers = []scenario.Attacker{{Config: attack.Config{Kind: attack.Hide}, Subregions: field.ListOf(lyingNode(o.subregions))}}
 	}

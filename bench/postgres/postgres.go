@@ -31,12 +31,12 @@ import (
 
 // PostgreSQL gets its best case: a prepared statement, binary results, and an
 // index-only scan of a frozen table that fits in its buffers. Each index has a
-// table to itself, so the planner has no worse choice.
+// table to itself, so the planner has no worse choice. Its rows lack Levee's km.
 const (
 	createTable = `drop table if exists %[1]s;
-		create table %[1]s (time timestamptz, value float8, sensor int, subregion int, kind smallint)`
+		create table %[1]s (time timestamptz, value float8, sensor int, subregion int, kind smallint, packed bytea)`
 	createIndex = `create index on %s %s with (fillfactor = 100) where %s`
-	selectRows  = `select sensor, subregion, time, value from %s
+	selectRows  = `select %s from %s
 		where kind = $1 and subregion = any($2) and time > $3 and time <= $4 and value > $5 and %s`
 )
 
@@ -45,14 +45,24 @@ type index struct {
 	name, columns string
 	// It holds only the values above floor. A prepared query must repeat that, for the planner to use it.
 	floor float64
+	// selected is what a query asks for. Both forms give the same bytes.
+	selected string
 }
 
+const (
+	eachRow = "sensor, subregion, time, value"
+	// A large answer is quicker as one value, which is joined from bytes that each row has ready.
+	oneValue = "string_agg(packed, '')"
+)
+
 var indexes = []index{
-	{"by_time", "(kind, subregion, time, value) include (sensor)", math.Inf(-1)},
-	{"by_value", "(kind, subregion, value, time) include (sensor)", math.Inf(-1)},
-	{"over_70", "(kind, subregion, time, value) include (sensor)", 70},
+	{"by_time", "(kind, subregion, time, value) include (sensor)", math.Inf(-1), eachRow},
+	{"by_value", "(kind, subregion, value, time) include (sensor)", math.Inf(-1), eachRow},
+	{"over_70", "(kind, subregion, time, value) include (sensor)", 70, eachRow},
 	// One of Levee's bands begins at the example's threshold, so PostgreSQL may be built for that too.
-	{"over_80", "(kind, subregion, time, value) include (sensor)", 80},
+	{"over_80", "(kind, subregion, time, value) include (sensor)", 80, eachRow},
+	{"packed_over_70", "(kind, subregion, time, value) include (packed)", 70, oneValue},
+	{"packed_over_80", "(kind, subregion, time, value) include (packed)", 80, oneValue},
 }
 
 func (i index) condition() string {
@@ -85,7 +95,7 @@ func (p *postgres) systems(w workload, s *snapshot) (all []system) {
 	}
 	for _, index := range indexes {
 		if lowest >= index.floor {
-			all = append(all, indexed{p, index, fmt.Sprintf(selectRows, index.name, index.condition()), via})
+			all = append(all, indexed{p, index, fmt.Sprintf(selectRows, index.selected, index.name, index.condition()), via})
 		}
 	}
 	return all
@@ -187,7 +197,7 @@ func (p *postgres) load(ctx context.Context, s *snapshot) error {
 	for kind, subregions := range s.rows {
 		for _, readings := range subregions {
 			for _, r := range readings {
-				rows = append(rows, []any{kindNumbers[kind], r.Subregion, r.Time.UTC(), r.Value, r.Sensor})
+				rows = append(rows, []any{kindNumbers[kind], r.Subregion, r.Time.UTC(), r.Value, r.Sensor, packRow(r)})
 			}
 		}
 	}
@@ -195,7 +205,7 @@ func (p *postgres) load(ctx context.Context, s *snapshot) error {
 		if _, err := p.pool.Exec(ctx, fmt.Sprintf(createTable, index.name)); err != nil {
 			return err
 		}
-		if _, err := p.pool.CopyFrom(ctx, pgx.Identifier{index.name}, []string{"kind", "subregion", "time", "value", "sensor"}, pgx.CopyFromRows(rows)); err != nil {
+		if _, err := p.pool.CopyFrom(ctx, pgx.Identifier{index.name}, []string{"kind", "subregion", "time", "value", "sensor", "packed"}, pgx.CopyFromRows(rows)); err != nil {
 			return err
 		}
 		for _, statement := range []string{fmt.Sprintf(createIndex, index.name, index.columns, index.condition()), "vacuum (freeze, analyze) " + index.name, "checkpoint"} {
@@ -230,9 +240,18 @@ func (p indexed) ask(ctx context.Context, q api.Query, _ string, s *snapshot, a 
 
 var receivedRows = sync.Pool{New: func() any { return new([]byte) }}
 
-// decodeRows reads the cells of selectRows, in PostgreSQL's binary format.
+const rowBytes, year2000 = 4 + 4 + 8 + 8, 946684800000
+
+// packRow returns the cells of eachRow, in PostgreSQL's binary format.
+func packRow(r api.Reading) []byte {
+	cells := binary.BigEndian.AppendUint32(make([]byte, 0, rowBytes), uint32(r.Sensor))
+	cells = binary.BigEndian.AppendUint32(cells, uint32(r.Subregion))
+	cells = binary.BigEndian.AppendUint64(cells, uint64(r.Time-year2000)*1000)
+	return binary.BigEndian.AppendUint64(cells, math.Float64bits(r.Value))
+}
+
+// decodeRows is the inverse of packRow, for any number of rows.
 func decodeRows(cells []byte, a *api.Answer) error {
-	const rowBytes, year2000 = 4 + 4 + 8 + 8, 946684800000
 	if len(cells)%rowBytes != 0 {
 		return errors.New("the rows are not in binary")
 	}

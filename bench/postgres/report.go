@@ -57,12 +57,13 @@ func ms(d time.Duration) float64 { return d.Seconds() * 1000 }
 type report []result
 
 func perSecond(r result) float64 { return r.perSecond }
+func cpuMicros(r result) float64 { return 1000 * ms(r.cpu) }
 func p99(r result) float64       { return ms(r.p99) }
 
 // print gives the medians over the rounds, beside those of PostgreSQL's best index. It fails if any query did.
 func (all report) print(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 1, ' ', 0)
-	fmt.Fprintln(w, "workload\tstorage\tclients\tleads\tgaps\t/s\tp99 ms\tCPU µs\tprobes\tMB\tfailed\tbest index\t/s\tp99 ms\tratio\troofline\tshare\tnet/http")
+	fmt.Fprintln(w, "workload\tstorage\tclients\tleads\tgaps\t/s\tp99 ms\tCPU µs\tprobes\tMB\tfailed\tbest index\t/s\tp99 ms\tCPU µs\tratio\troofline\tshare\tnet/http")
 	var failure error
 	var notes []string
 	var printed []cell
@@ -82,15 +83,15 @@ func (all report) print(out io.Writer) error {
 		}
 		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%s\t%.0f\t%.2f\t%.0f\t%d", r.workload, r.storage, r.clients, strings.Join(slices.Compact(leads), ","), ours[0].gaps,
 			ours.spread("%.0f", perSecond), ours.spread("%.1f", p99),
-			ours.median(func(r result) float64 { return ms(r.cpu) * 1000 }), ours.median(func(r result) float64 { return r.probes }),
+			ours.median(cpuMicros), ours.median(func(r result) float64 { return r.probes }),
 			slices.Max(ours.sorted(func(r result) float64 { return float64(r.memory >> 20) })), failures)
 		if best := all.ofPostgres(r.cell); len(best) > 0 {
-			fmt.Fprintf(w, "\t%s\t%s\t%s", best[0].system, best.spread("%.0f", perSecond), best.spread("%.1f", p99))
+			fmt.Fprintf(w, "\t%s\t%s\t%s\t%.0f", best[0].system, best.spread("%.0f", perSecond), best.spread("%.1f", p99), best.median(cpuMicros))
 			if r.clients > 0 { // at a fixed rate both answer as many
 				fmt.Fprintf(w, "\t%.2f", ours.median(perSecond)/best.median(perSecond))
 			}
 		} else {
-			fmt.Fprint(w, "\t\t\t\t")
+			fmt.Fprint(w, "\t\t\t\t\t")
 		}
 		if roof := all.of(r.cell, rooflineName); len(roof) > 0 {
 			fmt.Fprintf(w, "\t%s\t%.0f%%\t%.0f", roof.spread("%.0f", perSecond), 100*ours.median(perSecond)/roof.median(perSecond), all.of(r.cell, libraryName).median(perSecond))

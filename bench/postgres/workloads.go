@@ -110,6 +110,9 @@ var workloads = []workload{
 	{name: "gaps", clients: []int{256}, shape: example, format: "json", condition: thinned, roofline: true},
 	{name: "gaps-varied", clients: []int{256}, shape: varied, format: "json", condition: thinned},
 	{name: "gaps-arrow", clients: []int{256}, shape: example, format: "arrow", condition: thinned},
+	{name: "surge", clients: []int{16}, shape: example, format: "arrow", condition: flooded},
+	{name: "surge-json", clients: []int{16}, shape: example, format: "json", condition: flooded},
+	{name: "surge-skewed", clients: []int{16}, shape: skewed, format: "arrow", condition: flooded},
 }
 
 func workloadNames() string {

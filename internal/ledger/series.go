@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -126,11 +125,12 @@ func (tt *trendBuilder) addUnheard(periods run) {
 	t.Facts.Expired = max(t.Facts.Expired, t.ledger.plan.PeriodStart(t.ledger.floor))
 	from, to := max(t.From, t.Deleted-1, t.ledger.plan.PeriodStart(periods.First)-1), min(t.To, t.Watermark, t.ledger.plan.PeriodStart(periods.Last+1)-1)
 	if from < to {
-		t.silent = t.ledger.silencesWhere(t.silent[:0], t.charge, t.part.Subregion, t.Kind, from, min(to, t.gapsUpTo()))
 		earlier := len(t.excused)
-		t.excused = t.ledger.excusedSilences(t.excused, t.part.Subregion, t.Kind, from, to)
-		for _, absent := range slices.Concat(t.silent, t.excused[earlier:]) {
-			tt.addAbsence(absent.sensor, absent.run)
+		t.findSilences(from, to)
+		for _, absences := range [...][]silence{t.silent, t.excused[earlier:]} {
+			for _, absent := range absences {
+				tt.addAbsence(absent.sensor, absent.run)
+			}
 		}
 		tt.addCarried(from, min(to, t.gapsUpTo()))
 		t.cutCarried()

@@ -23,7 +23,8 @@ type views struct {
 	// changes counts those to the sensors that can reach the subregion.
 	changes uint64
 	// silent is of the silences that a part lists, and obstacles of what holds back a watermark.
-	silent, obstacles atomic.Pointer[view]
+	// counted is of those that a series counts. They need no places, and go much further back.
+	silent, obstacles, counted atomic.Pointer[view]
 }
 
 // view is the silences or the obstacles in since < time <= until. It never changes, but for its cuttings.
@@ -130,6 +131,20 @@ func (t *partBuilder) readSilences(from, to roster.Time) {
 	} else {
 		t.silent = l.appendCut(t.silent, v.silent, from, due)
 	}
+}
+
+// findSilences is readSilences for a series, which takes the silent slots of one chunk at a time.
+func (t *partBuilder) findSilences(from, to roster.Time) {
+	l, s, due := t.ledger, t.part.Subregion, min(to, t.gapsUpTo())
+	if from < t.Watermark.Add(-Recent) || !t.Filter.IsZero() {
+		t.excused, t.silent = l.excusedSilences(t.excused, s, t.Kind, from, to), l.silencesWhere(t.silent[:0], t.charge, s, t.Kind, from, due)
+		return
+	}
+	all := l.viewsOf(s, t.Kind)
+	v := all.covering(&all.counted, l.mu.epoch, from, to, Recent, func(v *view) {
+		v.excused, v.silent = l.excusedSilences(nil, s, t.Kind, v.since, v.until), l.silences(nil, s, t.Kind, v.since, v.until)
+	})
+	t.excused, t.silent = l.appendCut(t.excused, v.excused, from, to), l.appendCut(t.silent[:0], v.silent, from, due)
 }
 
 // notePlaces has where the sensor of each of an excerpt's notes was last known to be. Each takes a search of

@@ -26,7 +26,12 @@ type Absences []Edge
 
 // Sort puts them in order of time, and drops the two edges between absences that join.
 func (all *Absences) Sort() {
-	slices.SortFunc(*all, func(a, b Edge) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Sensor, b.Sensor)) })
+	slices.SortFunc(*all, func(a, b Edge) int {
+		if a.At != b.At {
+			return cmp.Compare(a.At, b.At)
+		}
+		return cmp.Compare(a.Sensor, b.Sensor)
+	})
 	kept := (*all)[:0]
 	for _, e := range *all {
 		if n := len(kept) - 1; n >= 0 && kept[n] == (Edge{e.At, e.Sensor, !e.Starts}) {
