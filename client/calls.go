@@ -25,6 +25,7 @@ func (c *Client) Query(ctx context.Context, q api.Query) (*api.Answer, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer reply.Release()
 	a := new(api.Answer)
 	if err := reply.Answer(a); err != nil {
 		return nil, err

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/gzhttp"
+
 	"example.com/levee/internal/platform/dial"
 )
 
@@ -32,26 +34,36 @@ var proxyFor = http.ProxyFromEnvironment
 // The one under "" is for wherever a request is redirected.
 type connections struct {
 	seats map[string]seat
-	pools map[string]*http.Transport
+	pools map[string]pool
+}
+
+// pool is the connections to one server. Requests go through asker, which may unpack their replies.
+type pool struct {
+	*http.Transport
+	asker http.RoundTripper
 }
 
 func (c *credentials) newConnections(a *access, most, readBuffer, writeBuffer int) connections {
-	all := connections{a.seats, map[string]*http.Transport{}}
+	all := connections{a.seats, map[string]pool{}}
 	for _, first := range append(slices.Collect(maps.Keys(a.seats)), "") {
 		checked := c.tls.Clone()
 		checked.VerifyConnection = func(s tls.ConnectionState) error { return a.check(first, &s) }
-		pool := &http.Transport{
+		transport := &http.Transport{
 			DialContext: socket.DialContext, TLSClientConfig: checked, TLSHandshakeTimeout: giveUpAfter,
 			MaxConnsPerHost: most, MaxIdleConnsPerHost: mostCalls, IdleConnTimeout: 30 * time.Second,
-			DisableCompression: onLoopback(a.seats[first].address), ReadBufferSize: readBuffer, WriteBufferSize: writeBuffer,
+			DisableCompression: true, ReadBufferSize: readBuffer, WriteBufferSize: writeBuffer,
 			ExpectContinueTimeout: time.Hour, // a request is given up long before
 		}
 		if proxy, err := proxyFor(&http.Request{URL: &url.URL{Scheme: "https", Host: a.seats[first].address}}); !c.noProxy && (proxy != nil || err != nil) {
-			pool.Proxy = proxyFor
+			transport.Proxy = proxyFor
 		} else {
-			pool.DialTLSContext = dialDirectly(checked, c.ca, most == 0)
+			transport.DialTLSContext = dialDirectly(checked, c.ca, most == 0)
 		}
-		all.pools[first] = pool
+		p := pool{transport, transport}
+		if !onLoopback(a.seats[first].address) { // this unpacks a flood's answer in under half the time that net/http takes
+			p.asker = gzhttp.Transport(transport, gzhttp.TransportEnableZstd(false))
+		}
+		all.pools[first] = p
 	}
 	return all
 }
@@ -80,7 +92,7 @@ func (c connections) RoundTrip(r *http.Request) (*http.Response, error) {
 	if moved.URL = &to; to.Scheme == "https" {
 		to.Host = cmp.Or(c.seats[to.Host].address, to.Host)
 	}
-	response, err := cmp.Or(c.pools[r.URL.Host], c.pools[""]).RoundTrip(&moved)
+	response, err := cmp.Or(c.pools[r.URL.Host], c.pools[""]).asker.RoundTrip(&moved)
 	if err == nil {
 		response.Request = r
 	}

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"compress/gzip"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -8,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -70,5 +73,36 @@ func TestAnOldCertificateIsRefusedThroughAProxyToo(t *testing.T) {
 	config.Generations = []int{1}
 	if err := askOnce(t, config); !errors.Is(err, ErrOldCertificate) || calls.Load() == 0 {
 		t.Errorf("after %d calls through the proxy: %v", calls.Load(), err)
+	}
+}
+
+func TestAFarServersReplyIsCompressedAndCannotPassForWholeIfCutOff(t *testing.T) {
+	text := strings.Repeat("a reading\n", 1000)
+	var packed bytes.Buffer
+	z := gzip.NewWriter(&packed)
+	_, err := io.WriteString(z, text)
+	if err := errors.Join(err, z.Close()); err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Accept-Encoding") == "gzip" {
+			w.Header().Set("Content-Encoding", "gzip")
+			_, _ = w.Write(packed.Bytes()[:packed.Len()-len(r.URL.RawQuery)])
+		}
+	}))
+	defer server.Close()
+	// A server that has no seat is not known to be on loopback.
+	far := http.Client{Transport: (&credentials{tls: new(tls.Config), noProxy: true}).newConnections(new(access), 1, 0, 0)}
+	defer far.CloseIdleConnections()
+	for query, whole := range map[string]bool{"": true, "?cut": false} {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+query, nil)
+		response, err := far.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, err := io.ReadAll(response.Body)
+		if _ = response.Body.Close(); (err == nil) != whole || whole && string(got) != text {
+			t.Errorf("with %q, it read %d bytes: %v", query, len(got), err)
+		}
 	}
 }

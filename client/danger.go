@@ -5,11 +5,21 @@ import (
 	"net/http"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/serve/export"
 )
 
 // Series returns each subregion's readings summed up step by step, with a label for each step.
 func (c *Client) Series(ctx context.Context, q api.SeriesQuery) (*api.Series, error) {
-	return decoded[api.Series](c.do(ctx, c.balanced(q.Subregions), slowPatience, http.MethodGet, "/v1/series?"+q.Values().Encode(), nil))
+	reply, err := c.do(ctx, c.balanced(q.Subregions), slowPatience, http.MethodGet, "/v1/series?"+q.Values().Encode(), nil)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Release()
+	series := new(api.Series)
+	if err := notJSON(export.ReadSeriesJSON(reply.Body, series)); err != nil {
+		return nil, err
+	}
+	return series, nil
 }
 
 // Rules returns the danger rules in force.

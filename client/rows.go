@@ -45,6 +45,7 @@ func (c *Client) Rows(ctx context.Context, q api.Query) (_ *Rows, err error) {
 	}
 	if reply.unread == nil {
 		err = reply.Answer(r.Answer)
+		reply.Release()
 	} else {
 		r.rest, err = export.NewArrowReader(patientReader{reply.unread, cancel}, r.Answer)
 	}

@@ -57,13 +57,13 @@ type runEnd struct {
 // rooms pools empty slices by the power of two that is their capacity.
 var rooms [bits.UintSize]sync.Pool
 
-// leastRoom takes the rows of a usual answer.
-const leastRoom = 512
+// leastRoom takes the rows of a usual answer, and floodRoom those of a flood's. Between the two the room grows in long steps, so that few rows are moved.
+const leastRoom, floodRoom = 512, 32 << 10
 
 // Room returns space for so many rows after the list's last. Take makes some of them part of it.
 func (l *List) Room(rows int) []Row {
 	if needed := len(l.rows) + rows; needed > cap(l.rows) {
-		power := bits.Len(uint(max(needed, leastRoom) - 1))
+		power := bits.Len(uint(max(needed, min(8*cap(l.rows), floodRoom), leastRoom) - 1))
 		room, _ := rooms[power].Get().(*[]Row)
 		if room == nil {
 			room = new(make([]Row, 0, 1<<power))

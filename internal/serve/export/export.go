@@ -12,6 +12,9 @@ import (
 // Piece is about how many bytes are gathered between calls of a Flush.
 const Piece = 128 << 10
 
+// spareRoom is for the entries that take a piece past its size.
+const spareRoom = 16 << 10
+
 // Flush sends on a piece of text. It must not keep the slice. With a nil Flush, all is one piece.
 type Flush func(piece []byte) error
 
@@ -42,9 +45,9 @@ var SharingFormats = map[string]SharingFormat{
 	"arrow": {write: writeArrow, rowBytes: 40},
 }
 
-// Append does what a Format does.
+// Append does what a Format does. If buf has room for more than a Piece, the pieces nearly fill it.
 func (f SharingFormat) Append(buf []byte, a *api.Answer, shared *excerpt.List, flush Flush) ([]byte, error) {
-	return f.write(&pieces{buf: buf, flush: flush, shared: shared}, a)
+	return f.write(&pieces{buf: buf, flush: flush, shared: shared, longer: max(0, cap(buf)-spareRoom-Piece)}, a)
 }
 
 // Size estimates the length of an answer's text.
@@ -76,6 +79,8 @@ type pieces struct {
 	buf []byte
 	// flush is nil if all is to stay in buf.
 	flush Flush
+	// longer is how much a full piece has beyond a Piece.
+	longer int
 	objects
 	// shared is the rows that follow the answer's own.
 	shared *excerpt.List
@@ -83,7 +88,7 @@ type pieces struct {
 
 // pass flushes the piece if it is full, and reports whether to go on.
 func (p *pieces) pass() bool {
-	if p.err == nil && p.flush != nil && len(p.buf) >= Piece {
+	if p.err == nil && p.flush != nil && len(p.buf) >= Piece+p.longer {
 		p.buf, p.err = p.buf[:0], p.flush(p.buf)
 	}
 	return p.err == nil
@@ -95,7 +100,7 @@ func (p *pieces) Write(text []byte) (int, error) {
 		return len(text), nil
 	}
 	for rest := text; len(rest) > 0 && p.pass(); {
-		fits := min(len(rest), Piece-len(p.buf))
+		fits := min(len(rest), Piece+p.longer-len(p.buf))
 		p.buf, rest = append(p.buf, rest[:fits]...), rest[fits:]
 	}
 	return len(text), p.err

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"slices"
 
+	gojson "github.com/goccy/go-json"
+
 	"example.com/levee/api"
 )
 
@@ -27,6 +29,9 @@ func SeriesJSON(buf []byte, s *api.Series, flush Flush) ([]byte, error) {
 	}
 	return p.buf, p.err
 }
+
+// ReadSeriesJSON is to a series what ReadJSON is to an answer.
+func ReadSeriesJSON(text []byte, s *api.Series) error { return gojson.Unmarshal(text, s) }
 
 // SeriesOutline returns the text before each trend's steps, and that after the last one's.
 func SeriesOutline(s *api.Series) ([][]byte, error) {

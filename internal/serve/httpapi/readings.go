@@ -19,8 +19,12 @@ import (
 
 var excerptLists = sync.Pool{New: func() any { return new(excerpt.List) }}
 
-// mostWhole bounds the text of an answer that is made in one piece, and so has a length. More would not stay in a core's cache.
-const mostWhole = 2 * export.Piece
+const (
+	// mostWhole bounds the text of an answer that is made in one piece, and so has a length.
+	mostWhole = 2 * export.Piece
+	// Each piece wakes the client, so those of a large answer are longer. More than mostPieceRoom would not stay in a core's cache.
+	mostPieceRoom = 4 * export.Piece
+)
 
 // asked is a request's query, as it was put and as the control center takes it.
 type asked struct {
@@ -155,11 +159,12 @@ func (c *call) writeAnswer(status int, format string, a *api.Answer, shared *exc
 	sharing := export.SharingFormats[format]
 	size := sharing.Size(a, shared)
 	if size > mostWhole {
-		if err := hold(c, footprint(a)+shared.Bytes()); err != nil {
+		room := min(bufferSize(size/2), mostPieceRoom)
+		if err := hold(c, footprint(a)+shared.Bytes()+int64(room)); err != nil {
 			return err
 		}
 		c.gzip.expectAnswer(format, a, len(a.Readings)+shared.Len())
-		return c.writePieces(status, format, func(buf []byte, flush export.Flush) ([]byte, error) { return sharing.Append(buf, a, shared, flush) })
+		return c.writePiecesIn(room, status, format, func(buf []byte, flush export.Flush) ([]byte, error) { return sharing.Append(buf, a, shared, flush) })
 	}
 	if err := c.permit.Hold(footprint(a) + int64(bufferSize(size))); err != nil {
 		return err
@@ -175,7 +180,12 @@ func (c *call) writeAnswer(status int, format string, a *api.Answer, shared *exc
 }
 
 func (c *call) writePieces(status int, format string, write func([]byte, export.Flush) ([]byte, error)) error {
-	buf := takeBuffer(2 * export.Piece)
+	return c.writePiecesIn(2*export.Piece, status, format, write)
+}
+
+// writePiecesIn gives write a buffer of so many bytes. A text that comes in one piece gets a length.
+func (c *call) writePiecesIn(room, status int, format string, write func([]byte, export.Flush) ([]byte, error)) error {
+	buf := takeBuffer(room)
 	defer returnBuffer(buf)
 	last, err := write(*buf, func(piece []byte) error {
 		if c.status == 0 {

@@ -300,7 +300,7 @@ func (c *call) send(piece []byte) error {
 // sendUnchecked is send, whether or not the token still holds.
 func (c *call) sendUnchecked(piece []byte) error {
 	if c.gzip.inPieces() {
-		room := takeBuffer(export.Piece)
+		room := takeBuffer(export.Piece + len(piece)/4)
 		defer returnBuffer(room)
 		piece = c.gzip.appendPiece(*room, piece)
 	}
