@@ -97,11 +97,11 @@ func (q *request) checkBody(body []byte) error   { return q.checkText(body, q.fo
 func (q *request) checkOutput(text []byte) error { return q.checkText(text, q.printed) }
 
 // checkText only counts the rows of CSV, and of a table.
-func (q *request) checkText(text []byte, format string) error {
+func (q *request) checkText(text []byte, format string) (err error) {
 	if q.want == nil {
 		return nil
 	}
-	reply, err := q.blank(), error(nil)
+	reply := q.blank()
 	switch format {
 	case "json":
 		err = json.Unmarshal(text, reply)
