@@ -115,7 +115,12 @@ func TestKnownIssueANodeIsUnavailableWhileAllEightNeighboursAreAway(t *testing.T
 		}
 		found = "the subregion is unavailable at " + at.String()
 		for id := range roster.SensorID(12 * 40) {
-			if p := ground.Locate(id, sim.Start.Add(at-2500*time.Millisecond)); math.Hypot(p.X-x, p.Y-y) < plan.Range {
+			inRange := func(ago time.Duration) bool {
+				p := ground.Locate(id, sim.Start.Add(at-ago))
+				return math.Hypot(p.X-x, p.Y-y) < plan.Range
+			}
+			// A node hails only in the second half of its limit. Whether it meets a sensor that leaves before then is chance.
+			if inRange(roster.ContactLimit) && inRange(roster.ContactLimit/2) {
 				t.Errorf("%s, though sensor %d has been in range", found, id)
 			}
 		}

@@ -106,7 +106,7 @@ func (a *assessor) settle(sub *subregion) {
 			a.follower.reckon(backup)
 		}
 	}
-	if a.precaution.holdsBack(sub) || len(sub.waiting) == 0 {
+	if a.precaution.syncSoon(); len(sub.waiting) == 0 {
 		return
 	}
 	// While the primary lags the part is unavailable, and its backups may be as slow to read.
@@ -118,19 +118,21 @@ func (a *assessor) settle(sub *subregion) {
 			served = min(served, h.reading.Round())
 		}
 	}
-	if sub.waiting[0].query.round > served {
+	released := 0
+	for i := 0; i < len(sub.waiting) && sub.waiting[i].query.round <= served; i++ {
+		if !a.precaution.holdsBack(sub, &sub.waiting[i]) && released == i {
+			released++
+		}
+	}
+	if released == 0 {
 		return
 	}
 	found := &assessment{Standing: ledger.Standing{Facts: a.shownFacts(sub), Doubts: a.history.Doubts(sub.view), Overdue: view.WatermarkAt(a.plan, a.clock.Date())}}
 	horizon, _ := sub.data.Horizon()
 	found.Deleted, found.nearUnread = horizon.Time, a.awaitsNear(sub)
 	found.lull = found.Facts.Storage == availability.RadioCut && a.condition(sub) == availability.Available
-	released, ready := 0, make([]*PendingQuery, 0, 16)
-	for _, w := range sub.waiting {
-		if w.query.round > served {
-			break
-		}
-		released++
+	ready := make([]*PendingQuery, 0, 16)
+	for _, w := range sub.waiting[:released] {
 		w.query.parts[w.part] = found
 		if w.query.awaiting--; w.query.awaiting == 0 {
 			ready = append(ready, w.query)

@@ -40,11 +40,13 @@ type subregion struct {
 	asked   bool
 	waiting []waiter
 	// repeats rations the batches that are passed on again.
-	repeats  *catchup.Ration
-	pinning  pinning
-	unsynced unsynced
-	alarms   *alarm.Log
-	view     *view.Subregion
+	repeats *catchup.Ration
+	pinning pinning
+	alarms  *alarm.Log
+	view    *view.Subregion
+
+	// lastEntered is the precaution's number for the latest batch that may have rows of the subregion.
+	lastEntered uint64
 
 	waking  waking
 	passage passage

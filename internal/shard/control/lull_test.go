@@ -44,7 +44,7 @@ func TestALullIsACutToAnswersAtOnceAndToAlarmsOnlyOnceItHasLasted(t *testing.T) 
 			t.Errorf("step %d: it is shown as %v, and judged as %v; faltered: %v", i, got, r.assessor.sampled(r.sub), r.primary.faltered)
 		}
 		backup := &PendingQuery{node: r.Node, query: query.Query{Subregions: []int{r.sub.index}}, parts: make([]*assessment, 1), awaiting: 1, ready: func() {}}
-		r.sub.waiting = []waiter{{backup, 0}}
+		r.sub.waiting = []waiter{{query: backup}}
 		if r.assessor.settle(r.sub); backup.awaiting != 0 || (backup.Unsure() == nil) != (step.judged == availability.Available) {
 			t.Errorf("step %d: a backup is unsure of %v", i, backup.Unsure())
 		}

@@ -10,9 +10,14 @@ import (
 	"example.com/levee/internal/shard/control"
 )
 
-// Each sync takes one step, and a flood brings a batch during each. So the newest is never synced, and queries stop waiting.
+// Each sync takes one step, and a flood brings a batch during each. A query waits for the batches before its replies, and its answer also has those that came during that wait.
 func TestKnownIssueUnderSteadyLoadARowIsShownBeforeItIsSynced(t *testing.T) {
 	t.Parallel()
+	known.IssueIf(t, losesShownRow(t, 10) || losesShownRow(t, 11) || losesShownRow(t, 12), "on a sound disk, a power cut takes a row that a query has shown")
+}
+
+// losesShownRow has the row come at a given step.
+func losesShownRow(t *testing.T, at int) bool {
 	b := running(t, func(c *roster.Config) {
 		for s := range c.Sensors {
 			c.Sensors[s] = 40
@@ -37,7 +42,7 @@ func TestKnownIssueUnderSteadyLoadARowIsShownBeforeItIsSynced(t *testing.T) {
 		}
 		begun := asked
 		asked = nil
-		if b.hear(1, flood[i]); i == 10 {
+		if b.hear(1, flood[i]); i == at {
 			b.hear(2, late)
 		}
 		if b.run(step); ready {
@@ -57,5 +62,5 @@ func TestKnownIssueUnderSteadyLoadARowIsShownBeforeItIsSynced(t *testing.T) {
 		b.kill(who)
 	}
 	b.start(center(0), left)
-	known.IssueIf(t, len(b.ask(2).Readings) == 0, "on a sound disk, a power cut takes a row that a query has shown")
+	return len(b.ask(2).Readings) == 0
 }

@@ -3,6 +3,9 @@ package control_test
 import (
 	"testing"
 	"time"
+
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
 )
 
 func TestARowIsSyncedBeforeItIsShown(t *testing.T) {
@@ -48,5 +51,44 @@ func TestARowIsSyncedBeforeItIsShown(t *testing.T) {
 		if kept := len(b.ask(2).Readings) == 1; kept != tc.wantsKept {
 			t.Errorf("%s: the row is kept: %v", name, kept)
 		}
+	}
+}
+
+// Each sync takes one step, and a flood brings a batch during each.
+func TestInAFloodAQueryWaitsForTwoSyncsAtMost(t *testing.T) {
+	t.Parallel()
+	b := running(t, func(c *roster.Config) {
+		for s := range c.Sensors {
+			c.Sensors[s] = 40
+		}
+	})
+	var flood []*report.Report
+	for id := roster.SensorID(81); id < 120; id += 2 {
+		flood = append(flood, b.skip(id))
+	}
+	b.run(b.plan.Lag + time.Second)
+	store, asked := b.disks[center(0)], []uint64(nil)
+	sync := store.OnSync
+	store.OnSync = func(ticket uint64) { asked = append(asked, ticket) }
+
+	b.hear(2, flood[0])
+	b.run(step)
+	ready := false
+	b.control(0).Begin(b.now, b.above80(2), func() { ready = true })
+	for i := 1; i <= 2; i++ {
+		b.drain()
+		if ready && i == 1 {
+			t.Fatal("it waits for no sync")
+		}
+		begun := asked
+		asked = nil
+		b.hear(2, flood[i])
+		b.drain()
+		for _, ticket := range begun {
+			sync(ticket)
+		}
+	}
+	if b.drain(); !ready {
+		t.Error("it still waits")
 	}
 }

@@ -40,6 +40,8 @@ type PendingQuery struct {
 type waiter struct {
 	query *PendingQuery
 	part  int
+	// syncUpTo is the subregion's lastEntered as of when the query had its replies, or 0 until then.
+	syncUpTo uint64
 }
 
 // assessment is a subregion's standing at a moment when it released some queries. They share it, so it never changes.
@@ -101,7 +103,7 @@ func (t *PendingQuery) admit() {
 	t.round = n.probes.nextRound()
 	for i, s := range t.query.Subregions {
 		sub := n.layout.subregion(s)
-		if sub.waiting = append(sub.waiting, waiter{t, i}); sub.asked && len(sub.waiting) > 1 {
+		if sub.waiting = append(sub.waiting, waiter{query: t, part: i}); sub.asked && len(sub.waiting) > 1 {
 			continue // it needs just what the one before it needs
 		}
 		sub.asked = true
