@@ -18,6 +18,7 @@ import (
 	"example.com/levee/internal/proto/steady"
 	"example.com/levee/internal/serve/console"
 	"example.com/levee/internal/serve/httpapi"
+	"example.com/levee/internal/shard/budget"
 	"example.com/levee/internal/shard/clock"
 	"example.com/levee/internal/shard/control"
 	"example.com/levee/internal/shard/local"
@@ -289,6 +290,7 @@ func (d *Control) wakeCrews() {
 func (d *Control) takeFresh() (found bool) {
 	if found = d.node.TakeFresh(d.now()); found {
 		d.followUp()
+		d.yield()
 	}
 	return found
 }
@@ -299,8 +301,17 @@ func (d *Control) takeBacklog() (found bool) {
 		d.followUp()
 		d.wakeCrews()
 		d.makeWay()
+		d.yield()
 	}
 	return found
+}
+
+// yield gives the links' readers further turns at the cores while they are behind. A queue in the sockets
+// makes receipts late and narrows every link's window. One in the node only makes answers late.
+func (d *Control) yield() {
+	for turn := 1; turn < budget.ReaderTurns && d.links.Behind() > 0; turn++ {
+		runtime.Gosched()
+	}
 }
 
 func (d *Control) crowded() bool {
@@ -320,11 +331,13 @@ func (d *Control) countReleased(change int) {
 func (d *Control) tick() {
 	d.node.Tick(d.now())
 	d.followUp()
+	d.yield()
 }
 
 func (d *Control) setAside(work func()) {
 	go func() {
 		bell.LongWork()
+		d.yield()
 		work()
 		d.followUp()
 	}()

@@ -6,23 +6,11 @@ import (
 	"time"
 
 	"example.com/levee/internal/platform/bell"
+	"example.com/levee/internal/shard/budget"
 )
 
-const (
-	// markEvery is how often a process checks that it keeps up with its sockets.
-	markEvery = 50 * time.Millisecond
-	// A lag fades by one part in fading at each check, so by half in half a second.
-	fading = 15
-
-	// Up to usualLag a process is not overloaded.
-	usualLag = 10 * time.Millisecond
-	// A probe and its reply wait their turn many times, and for a storage node
-	// that may be short of the same cores. So a reply gets graceFactor times the lag, up to mostGrace.
-	graceFactor = 30
-	mostGrace   = 4 * time.Second
-	// A burst of datagrams may last burstFactor times as long as any of them waits.
-	burstFactor = 8
-)
+// A burst of datagrams may last burstFactor times as long as any of them waits.
+const burstFactor = 8
 
 // lagMeter finds out how long an overloaded process takes to read what has
 // reached it. It sets a bell, whose ring waits its turn as a storage node's
@@ -49,8 +37,7 @@ func newLagMeter(ctx context.Context, handle func(), behind func() time.Duration
 		case m.samples <- max(m.overdue(), behind()/burstFactor):
 		default:
 		}
-		worst := min(m.lag(), mostGrace/graceFactor*2) // a pause is soon forgotten
-		m.worst.Store(int64(worst - worst/fading))
+		m.worst.Store(int64(budget.Faded(m.lag())))
 		m.mark()
 	})
 	if err != nil {
@@ -61,7 +48,7 @@ func newLagMeter(ctx context.Context, handle func(), behind func() time.Duration
 }
 
 func (m *lagMeter) mark() {
-	due := time.Since(m.origin) + markEvery
+	due := time.Since(m.origin) + budget.MarkEvery
 	m.due.Store(int64(due))
 	m.timer.Set(due)
 }
@@ -72,10 +59,10 @@ func (m *lagMeter) overdue() time.Duration {
 
 func (m *lagMeter) lag() time.Duration { return max(time.Duration(m.worst.Load()), m.overdue()) }
 
-// overload returns how many times usualLag the process lags, and at least 1.
-func (m *lagMeter) overload() float64 { return max(1, float64(m.lag())/float64(usualLag)) }
+// overload returns how many times the usual lag the process lags, and at least 1.
+func (m *lagMeter) overload() float64 { return max(1, float64(m.lag())/float64(budget.UsualLag)) }
 
 // grace returns how much longer than the deadline a storage node's reply may take, if it may have lain in its socket for so long.
 func (m *lagMeter) grace(unread time.Duration) time.Duration {
-	return m.overdue() + min(mostGrace, unread+graceFactor*max(0, m.lag()-usualLag))
+	return m.overdue() + budget.Grace(m.lag(), unread)
 }

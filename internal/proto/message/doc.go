@@ -33,7 +33,8 @@
 //     rest wait in order. While 1 MiB waits, packets go unacknowledged and are sent again.
 //
 // One goroutine reads all nodes' packets, in turn. It handles a packet's frames only if they are at most four, of
-// 2,400 bytes together. Others go to a goroutine of that node's own.
+// 2,400 bytes together. Others go to a goroutine of that node's own, and so do all while it is behind.
+// Once 256 KiB of a node's messages wait for the process's lock, its packets go unacknowledged too.
 //
 // An honest node keeps the changes in its reply to a probe within one packet. If a neighbour moves too many chains
 // for that, the reply gives only that log's digest, and only that subregion waits for the tips to be listed. A

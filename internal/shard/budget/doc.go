@@ -1,6 +1,8 @@
 // Package budget shares out a control process's one lock. A probe and its reply both need it, so every
 // answer waits for whoever has it. Lock measures that, and Queue keeps background work to short turns with rests between.
 //
+// No reader of a link waits for the lock. Grace says how much longer replies may take in a process that is short of CPU.
+//
 // # What else stays out of a probe's way
 //
 // Sealing, the detector and checkpoints take turns in short steps. After each step they rest twice as long as it took.

@@ -18,7 +18,7 @@ const (
 	overdueAfter = 15 * time.Second
 	// latePerInTime keeps a few captured sensors from vouching for a fast clock.
 	latePerInTime = 16
-	// mostStarved is how often in a round the process may have been short of CPU, for late reports still to count against its clock.
+	// mostStarved is for how many seconds of a round the process may have been short of CPU, for late reports still to count against its clock.
 	mostStarved = 5
 	// firstReportWithin is how long after a start of every server the first report may take.
 	firstReportWithin = 10 * time.Second
@@ -40,11 +40,11 @@ type arrears struct {
 	firsts map[roster.SensorID]bool
 	// lateBefore is set if most of the roster was heard in the last round, and hardly any of it in time.
 	lateBefore bool
-	// starved counts the reviews of this round at which the process was short of CPU.
+	// starved counts the seconds of this round in which the process was short of CPU.
 	starved int
 }
 
-// Starved may come before a Review, if the process is short of CPU. Live reports then wait in queues that it cannot see.
+// Starved may come before a Review, once for each second in which the process has been short of CPU. Live reports then wait in queues that it cannot see.
 func (k *Keeper) Starved() { k.arrears.starved++ }
 
 // afterJump begins again, with the wall clock so far from the time that was kept.

@@ -62,6 +62,9 @@ func (n *Node) check(l *letter, batches []*signedlog.Batch) bool {
 	if !signedlog.AllGenuine(batches, n.public) {
 		return false
 	}
+	for _, b := range batches {
+		n.Worked(budget.Checking, b)
+	}
 	l.checked = n.ledger.CheckTags(batches)
 	return true
 }

@@ -62,7 +62,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.intake = intake{plan: plan, public: n.public, clock: &n.clock, peers: &n.peers, replicator: &n.replicator, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: n.auditor, follower: &n.follower,
 		assessor: &n.assessor, history: n.history, pinner: &n.pinner}
 	n.reader = reader{plan: plan, startup: &n.startup, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
-		office: n.office, auditor: n.auditor, history: n.history, revoker: n.revoker, precaution: &n.precaution}
+		office: n.office, auditor: n.auditor, history: n.history, revoker: n.revoker, precaution: &n.precaution, worked: n.Worked}
 	n.precaution = precaution{plan: plan, clock: &n.clock, layout: &n.layout, peers: &n.peers, office: n.office, settle: n.assessor.settle}
 	n.carried = carried.New(env, n.office, func(taken roster.Time) { n.clock.HearCarried(taken) })
 

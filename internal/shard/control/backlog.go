@@ -78,7 +78,7 @@ func (f *follower) nextTurn() int {
 }
 
 func (f *follower) awaitTurn(h *holder, s *source) {
-	if s.queuedAt == 0 && s.Idle(f.clock.Steady()) && !f.overdrawn(h, s) {
+	if s.queuedAt == 0 && s.Idle(f.clock.Steady()) && !f.overdrawn(h, s) && !f.rests(h, s) {
 		place := len(f.backlog.queued)
 		if s == &h.office { // alarms and operators' actions come before old readings
 			place = len(f.backlog.queued) - f.backlog.ofReadings()

@@ -79,9 +79,20 @@ func bearer(leader *peer) message.Role {
 	return message.Storage
 }
 
+// pushStage is how far a primary's new batch has got.
+type pushStage uint8
+
+const (
+	// pushFresh has just come.
+	pushFresh pushStage = iota
+	// pushForwarded is on its way to the backups, so the ration is charged for it and cannot refuse it.
+	pushForwarded
+	// pushLate has waited for its parent, so its reports do not tell the time.
+	pushLate
+)
+
 // takePush takes a primary's new batch, which has come through its leader unless that is nil.
-// One that has been forwarded is on its way to the backups, so the ration is charged for it and cannot refuse it.
-func (in *intake) takePush(leader *peer, node *storageNode, b *signedlog.Batch, forwarded bool) signedlog.Outcome {
+func (in *intake) takePush(leader *peer, node *storageNode, b *signedlog.Batch, stage pushStage) signedlog.Outcome {
 	source, h := node.source(b.Log)
 	if source == nil || b.Log.Office || h != h.sub.holders[0] {
 		return signedlog.Refused
@@ -89,29 +100,42 @@ func (in *intake) takePush(leader *peer, node *storageNode, b *signedlog.Batch, 
 	if leader == nil && !in.peers.knownToBePoor() { // a poor process's backlog is no reason for a new chain
 		in.replicator.clearWay(h.sub, b)
 	}
-	outcome, from := signedlog.Orphan, bearer(leader)
-	if forwarded {
-		from = message.Control
-	}
-	if in.mayShow(leader, node) {
-		outcome = source.Add(in.clock.Steady(), from, b)
-	}
+	outcome := in.addPush(leader, h, b, stage)
 	switch {
 	case outcome == signedlog.Orphan:
+		if !h.sub.data.Has(b.Parent) {
+			h.sub.keepOrphan(orphan{leader, b})
+		}
 		source.Expect(b.Head)
 		in.catchUp(h)
 	case outcome.New():
-		if leader == nil {
-			node.door.brought()
-		}
-		if !forwarded {
-			in.passOn(leader, h, b)
-		}
-		in.enter(h, b, outcome, true)
 		in.grown(h.sub)
-	case outcome == signedlog.Known && !forwarded && (leader == nil || node.leader != nil) && h.sub.repeats.Take(in.clock.Steady(), catchup.Cost(b)):
+	case outcome == signedlog.Known && stage == pushFresh && (leader == nil || node.leader != nil) && h.sub.repeats.Take(in.clock.Steady(), catchup.Cost(b)):
 		in.passOn(leader, h, b) // the node has a new leader, and the last one may not have done so
 	}
+	return outcome
+}
+
+// addPush enters a primary's batch and passes it on, if it is new.
+func (in *intake) addPush(leader *peer, primary *holder, b *signedlog.Batch, stage pushStage) signedlog.Outcome {
+	if !in.mayShow(leader, primary.node) {
+		return signedlog.Orphan
+	}
+	from := bearer(leader)
+	if stage == pushForwarded {
+		from = message.Control
+	}
+	outcome := primary.data.Add(in.clock.Steady(), from, b)
+	if !outcome.New() {
+		return outcome
+	}
+	if leader == nil {
+		primary.node.door.brought()
+	}
+	if stage != pushForwarded {
+		in.passOn(leader, primary, b)
+	}
+	in.enter(primary, b, outcome, stage != pushLate)
 	return outcome
 }
 
@@ -161,6 +185,9 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 		// A leader may have only a rival of what is claimed. That says nothing of what the node holds.
 		// After the node has supplied something, the leader may well have the rest.
 		source.direct = leader != nil && source.Pardon() || source.direct && !progress || reply.Declined == message.AskHolder
+		if leader != nil && reply.Declined == message.NotYet {
+			source.restUntil = now.Add(2 * in.follower.deadline.Slack)
+		}
 		in.follower.endTurn(h)
 	case leader != nil && in.mayShow(leader, node):
 		source.TakePassedOn(now, reply.Batches, kept)
@@ -170,6 +197,7 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 	}
 	if added != nil {
 		in.passOnFetched(leader, h, reply, added)
+		in.adoptOrphans(h.sub)
 	}
 	in.grown(h.sub)
 }

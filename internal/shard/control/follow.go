@@ -71,9 +71,13 @@ func (f *follower) overdrawn(h *holder, s *source) bool {
 	return (h.node.leader == nil || s.direct) && !s.Ration.Admits(f.clock.Steady())
 }
 
+func (f *follower) rests(h *holder, s *source) bool {
+	return h.node.leader != nil && f.clock.Steady() < s.restUntil
+}
+
 // pull asks the node's leader for batches, but the node itself for its tips, unless that cannot be reached.
 func (f *follower) pull(h *holder, s *source) {
-	if h.node.standby && h.node.leader == nil || f.overdrawn(h, s) {
+	if h.node.standby && h.node.leader == nil || f.overdrawn(h, s) || f.rests(h, s) {
 		return
 	}
 	now, node := f.clock.Steady(), h.node

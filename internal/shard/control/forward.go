@@ -101,7 +101,7 @@ func (f *forwarder) forward(sub *subregion, l *letter) {
 	if p.tip.Seq == 0 || b.Parent != p.tip || p.ahead >= mostAhead || !f.mayRead.Load() || b.Superseded(f.public) {
 		return
 	}
-	p.tip, p.ahead, l.forwarded = b.Head, p.ahead+catchup.Cost(b), true
+	p.tip, p.ahead, l.stage = b.Head, p.ahead+catchup.Cost(b), pushForwarded
 	if l.peer == nil {
 		relayed := l.node.relay(l.m)
 		for _, peer := range f.peers.all {
@@ -127,20 +127,20 @@ func (f *forwarder) taken(l *letter, outcome signedlog.Outcome, room bool) {
 	defer f.mu.Unlock()
 	p, b := &sub.passage, l.m.Push
 	p.waiting = slices.DeleteFunc(p.waiting, func(other *letter) bool { return other == l })
-	if l.forwarded {
+	if l.stage == pushForwarded {
 		p.ahead -= catchup.Cost(b)
 	}
 	if outcome.Held() && !slices.Contains(p.held[:], b.Head.Hash) {
 		p.held[p.heldNext], p.heldNext = b.Head.Hash, (p.heldNext+1)%rememberedBatches
 	}
 	switch {
-	case !room, l.forwarded && !outcome.Held():
+	case !room, l.stage == pushForwarded && !outcome.Held():
 		p.tip = signedlog.Head{}
 	case outcome.New() && p.ahead == 0:
 		p.tip = b.Head
 	}
 	for _, next := range p.waiting {
-		if !next.forwarded {
+		if next.stage != pushForwarded {
 			f.forward(sub, next)
 		}
 	}

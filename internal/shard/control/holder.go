@@ -42,6 +42,8 @@ type source struct {
 	unlisted bool
 	// owed is set if the latest fetch was for something that the node had itself named.
 	owed bool
+	// restUntil is when a process that is short of CPU may ask its leader again, which has yet to fetch what it lacks and will pass that on.
+	restUntil steady.Time
 	// queuedAt is when it began to wait for a turn in the backlog, or 0.
 	queuedAt  steady.Time
 	reminders reminders

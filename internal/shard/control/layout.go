@@ -48,6 +48,9 @@ type subregion struct {
 	// lastEntered is the precaution's number for the latest batch that may have rows of the subregion.
 	lastEntered uint64
 
+	// orphans are oldest first.
+	orphans []orphan
+
 	waking  waking
 	passage passage
 }

@@ -7,20 +7,23 @@ import (
 
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/steady"
 )
 
 // Whoever reads the links must not wait for the lock, or a slow ledger would hold up receipts. So messages wait here.
 //
 // Fresh ones keep the order in which they came, so a batch is entered before any reply that names it. Fetched batches and
-// segments are the backlog, which gets the lock only after them. It has a line for each sender and node, and lines take turns.
+// segments are the backlog, which gets the lock only after them. It has a line for each sender, node and chain, and lines take turns.
+// A new batch joins a line only to follow its parent, and is fresh again once that has been entered.
 const (
 	// A sender's link goes unread while so many bytes of its messages wait. A peer's room holds the backlog of a few minutes' outage.
 	nodeRoom, peerRoom = 256 << 10, 32 << 20
 	// letterRoom is what a message takes beyond its frame.
 	letterRoom = 256
 	// A letter of under shortLetter bytes is more likely to mend a gap in fresh batches than to be part of an outage's.
-	shortLetter = 16 << 10
+	// So many of those may pass a longer one.
+	shortLetter, mostPassing = 8 << 10, 16
 )
 
 // letter is a message that waits for the lock.
@@ -33,8 +36,8 @@ type letter struct {
 	m    *message.Message
 	// checked has its batches' tags.
 	checked ledger.Checked
-	// forwarded is set if it is a new batch that has gone to the backups and peers already.
-	forwarded bool
+	// stage says whether a new batch has gone to the backups and peers already.
+	stage pushStage
 
 	size    int
 	cameAt  steady.Time
@@ -47,12 +50,27 @@ type session struct {
 	ended bool
 }
 
-// line is the backlog from one sender about one node. Its first letter stays in it until it has been handled.
+// line is a part of the backlog that must keep its order. Its first letter stays in it until it has been handled.
 type line struct {
 	letters []*letter
 }
 
-type lineKey struct{ from, about message.Addr }
+// lineKey has a zero chain for segments.
+type lineKey struct {
+	from, about message.Addr
+	log         signedlog.Log
+	chain       signedlog.Incarnation
+}
+
+func (l *letter) lineKey() lineKey {
+	key := lineKey{from: l.from, about: l.about}
+	if b := l.m.Push; b != nil {
+		key.log, key.chain = b.Log, b.Head.Incarnation
+	} else if reply := l.m.Batches; reply != nil {
+		key.log, key.chain = reply.Fetch.Log, reply.Fetch.After.Incarnation
+	}
+	return key
+}
 
 // mail is safe for concurrent use.
 type mail struct {
@@ -60,9 +78,9 @@ type mail struct {
 	sessions map[message.Addr]*session
 	fresh    []*letter
 	lines    map[lineKey]*line
-	// turns has the lines that are not taken, in the order of their turns. shortNext is set if a short letter may pass the others.
-	turns     []*line
-	shortNext bool
+	// turns has the lines that are not taken, in the order of their turns. passing counts the letters that have passed the first.
+	turns   []*line
+	passing int
 }
 
 func newMail() *mail {
@@ -74,18 +92,6 @@ func isBacklog(m *message.Message) bool {
 	return m.Batches != nil || m.SegmentRequest != nil || m.SegmentReply != nil || m.Copies != nil
 }
 
-// mayHaveParentOf reports whether a new batch would be an orphan if it overtook the line.
-func (ln *line) mayHaveParentOf(push *message.Message) bool {
-	b := push.Push
-	return ln != nil && b != nil && slices.ContainsFunc(ln.letters, func(l *letter) bool {
-		if earlier := l.m.Push; earlier != nil {
-			return earlier.Log == b.Log && earlier.Head.Incarnation == b.Head.Incarnation
-		}
-		reply := l.m.Batches
-		return reply != nil && len(reply.Batches) > 0 && reply.Fetch.Log == b.Log && reply.Fetch.After.Incarnation == b.Head.Incarnation
-	})
-}
-
 func (ml *mail) add(l *letter) {
 	ml.mu.Lock()
 	defer ml.mu.Unlock()
@@ -94,9 +100,9 @@ func (ml *mail) add(l *letter) {
 	}
 	l.session = ml.sessions[l.from]
 	l.session.bytes += l.size + letterRoom
-	key := lineKey{l.from, l.about}
+	key := l.lineKey()
 	ln := ml.lines[key]
-	if !isBacklog(l.m) && !ln.mayHaveParentOf(l.m) {
+	if !isBacklog(l.m) && (ln == nil || l.m.Push == nil) {
 		ml.fresh = append(ml.fresh, l)
 		return
 	}
@@ -132,11 +138,14 @@ func (ml *mail) takeBacklog(most int) *letter {
 		return nil
 	}
 	next := 0
-	if ml.shortNext {
+	if ml.passing < mostPassing {
 		next = max(0, slices.IndexFunc(ml.turns, func(ln *line) bool { return ln.letters[0].size < shortLetter }))
 	}
 	ln := ml.turns[next]
-	ml.turns, ml.shortNext = slices.Delete(ml.turns, next, next+1), next == 0
+	ml.turns = slices.Delete(ml.turns, next, next+1)
+	if ml.passing++; next == 0 {
+		ml.passing = 0
+	}
 	return ln.letters[0]
 }
 
@@ -144,10 +153,14 @@ func (ml *mail) takeBacklog(most int) *letter {
 func (ml *mail) finish(l *letter) {
 	ml.mu.Lock()
 	defer ml.mu.Unlock()
-	key := lineKey{l.from, l.about}
+	key := l.lineKey()
 	ln := ml.lines[key]
 	l.session.bytes -= l.size + letterRoom
-	if ln.letters[0], ln.letters = nil, ln.letters[1:]; len(ln.letters) > 0 {
+	ln.letters[0], ln.letters = nil, ln.letters[1:]
+	for len(ln.letters) > 0 && ln.letters[0].m.Push != nil {
+		ml.fresh, ln.letters = append(ml.fresh, ln.letters[0]), ln.letters[1:]
+	}
+	if len(ln.letters) > 0 {
 		ml.turns = append(ml.turns, ln)
 	} else {
 		delete(ml.lines, key)

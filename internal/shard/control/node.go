@@ -75,6 +75,8 @@ type Options struct {
 	OtherRelease func(message.Addr) string
 	// MachineOf names the machine that a process runs on, if there are several. It is a callback, and may be nil.
 	MachineOf func(message.Addr) string
+	// Worked is told of the work on each batch, for a host that puts a price on it. It may be nil.
+	Worked func(budget.Work, *signedlog.Batch)
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -150,6 +152,9 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	if o.Go == nil {
 		o.Go = func(work func()) { work() }
+	}
+	if o.Worked == nil {
+		o.Worked = func(budget.Work, *signedlog.Batch) {}
 	}
 	if o.OtherRelease == nil {
 		o.OtherRelease = func(message.Addr) string { return "" }

@@ -19,7 +19,7 @@ import (
 // node it follows the first peer that says so and is not late, and if none does it leads.
 //
 // This needs no agreement. A reply is fresh whoever carried it, and logs merge
-// by union, so two leaders at once, or a change of leader, cost only bytes.
+// by union, so two leaders at once, or a change of leader, cost only bytes and CPU.
 const (
 	tellEvery = 50 * time.Millisecond
 	// A peer that has been silent for silentAfter leads nothing. Clients leave a silent process a
@@ -55,6 +55,8 @@ type peer struct {
 	// way times its words. wayBeyondOwn leaves out what this process's own shortage of CPU can explain.
 	way, wayBeyondOwn paths.Way
 	cadence           paths.Cadence
+	// strain is the most grace that it has lately needed, as that fades. It outlasts the lead that caused it.
+	strain time.Duration
 	// spared is spares(), for the forwarder.
 	spared atomic.Bool
 	// sources are its claims to hold logs.
@@ -163,13 +165,14 @@ func (ps *peers) hear(from *peer, said message.Leading) {
 	}
 	wasLate := from.wayBeyondOwn.Late
 	if said.Nodes != nil {
-		from.last = said
+		from.last, from.strain = said, max(from.strain, said.Grace)
+		from.last.Links.Wait += min(ps.probes.deadline.LastingGrace(), from.strain) // as its probes would take if it led
 	}
 	// An echo from before this process started is of another clock.
 	if now, echo := ps.clock.Steady(), said.Clock.Echo; echo >= ps.startup.began && echo <= now {
 		trip := now.Sub(echo) - min(said.Clock.Held, ps.rest(from))
 		from.way.Time(now, trip)
-		from.wayBeyondOwn.Time(now, trip-2*ps.probes.deadline.Slack)
+		from.wayBeyondOwn.Time(now, trip-max(2*ps.probes.deadline.Slack, ps.excuse(from)))
 	}
 	if from.said.Ready != said.Ready || from.said.Links.Poor != said.Links.Poor || !slices.Equal(from.said.Nodes, said.Nodes) || from.wayBeyondOwn.Late != wasLate {
 		from.said = said
@@ -254,10 +257,11 @@ func (ps *peers) tick() {
 
 // announce tells the peers which nodes are answering this process.
 func (ps *peers) announce() {
-	said := message.Leading{Ready: ps.startup.ready.Load(), Nodes: make([]byte, (ps.me.owned.Len()+7)/8), Links: ps.gauge.OwnLinks}
+	said := message.Leading{Ready: ps.startup.ready.Load(), Nodes: make([]byte, (ps.me.owned.Len()+7)/8), Links: ps.gauge.OwnLinks, Grace: ps.probes.deadline.LastingGrace()}
+	shared := ps.sharedStrain()
 	yields := ps.probes.isolated.Load() && ps.mayBePoor() // or it would keep its narrow link too full to reach its replica again
 	for _, node := range ps.layout.nodes {
-		timely := node.leader == nil && node.answering && !node.down && !ps.probes.doubts(node)
+		timely := node.leader == nil && node.answering && !node.down && !ps.probes.doubts(node, shared)
 		if bit := node.addr.Index - ps.me.owned.First; timely && ps.me.owned.Contains(node.addr.Index) {
 			said.Nodes[bit/8] |= 1 << (bit % 8)
 		}
@@ -269,7 +273,7 @@ func (ps *peers) announce() {
 		node.publishRoute()
 	}
 	ps.hear(&ps.me, said)
-	said.Records, said.Watched, said.Grace = ps.comparer.tell(), ps.watched(), ps.probes.deadline.LastingGrace()
+	said.Records, said.Watched = ps.comparer.tell(), ps.watched()
 	for _, p := range ps.all {
 		p.spared.Store(ps.spares(p))
 		if said.Clock = ps.clock.toPeer(p); ps.isReplica(p) || p.cadence.Sends(said) {

@@ -108,9 +108,9 @@ func (p *prober) expected(node *storageNode) steady.Time {
 	return max(since, rerouted).Add(allowed)
 }
 
-// doubts reports whether a reply that a query needs is half the deadline late.
-func (p *prober) doubts(node *storageNode) bool {
-	return p.clock.Steady().Sub(p.expected(node)) >= p.deadline.Length/2+p.deadline.Slack
+// doubts reports whether a reply that a query needs is half the deadline late, beyond the slack or a given excuse.
+func (p *prober) doubts(node *storageNode, excuse time.Duration) bool {
+	return p.clock.Steady().Sub(p.expected(node)) >= p.deadline.Length/2+max(p.deadline.Slack, excuse)
 }
 
 // dueAt returns when the node's next probe should go. On a machine that is short of CPU a reply
@@ -261,6 +261,19 @@ func (p *prober) beat(node *storageNode) {
 	}
 }
 
+// keepAlive must be called at each beat. A process that is short of CPU has few heartbeats. A node that went
+// without a probe for a Lapse would count itself cut off, and its sensors would turn to the backups.
+func (p *prober) keepAlive() {
+	if p.deadline.Slack == 0 {
+		return
+	}
+	for _, node := range p.nodes {
+		if len(node.holders) > 0 && node.led() && p.clock.Steady().Sub(node.probing.sentAt) >= steady.Lapse/2 {
+			p.probe(node)
+		}
+	}
+}
+
 // probeAgain makes a probe that is due. If that is because a heartbeat's was lost, the deadline begins to run.
 func (p *prober) probeAgain(node *storageNode) {
 	if !node.probing.Wanted() && node.probing.WaitingSince() == 0 {
@@ -290,7 +303,7 @@ func (p *prober) makeProbe(node *storageNode, hurried bool) {
 	probe.Lazy = inStep && !node.down && node.replied != 0 && probing.WaitingSince() == 0
 	// A node that is late may have stopped with its clock, and only the time can tell it so.
 	// A slow time that it shares would have it pass over its neighbours' reports, as dated ahead.
-	if inStep && p.clock.Witnessed() && node.leader == nil && (now >= probing.timeAt || node.down || p.doubts(node)) {
+	if inStep && p.clock.Witnessed() && node.leader == nil && (now >= probing.timeAt || node.down || p.doubts(node, 0)) {
 		probe.Now, probing.timeAt = p.clock.Date(), now.Add(heartbeat)
 	}
 	// Without a whole reply now and then, a lie about a chain that never moves again would outlast the liar's capture.

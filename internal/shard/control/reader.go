@@ -8,6 +8,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/shard/audit"
+	"example.com/levee/internal/shard/budget"
 	"example.com/levee/internal/shard/detect"
 	"example.com/levee/internal/shard/history"
 	"example.com/levee/internal/shard/office"
@@ -27,11 +28,12 @@ type reader struct {
 	history    *history.History
 	revoker    *office.Revoker
 	precaution *precaution
+	worked     func(budget.Work, *signedlog.Batch)
 }
 
 // enter takes a batch that is new to the archive into the ledger, and returns its authentic reports.
 func (rd *reader) enter(sub *subregion, b *signedlog.Batch) []ledger.Verified {
-	if b.Log.Office {
+	if rd.worked(budget.Entering, b); b.Log.Office {
 		rd.readRecords(sub, b)
 		return nil
 	}

@@ -20,7 +20,7 @@ func (n *Node) handle(l *letter, m *message.Message) {
 	}
 	if sub := n.forwarder.pushedTo(l); sub != nil {
 		ration := sub.holders[0].data.Ration
-		if l.forwarded && !outcome.Held() {
+		if l.stage == pushForwarded && !outcome.Held() {
 			ration.Spend(n.clock.Steady(), catchup.Cost(m.Push)) // it will be fetched from a backup, which has no ration
 		}
 		n.forwarder.taken(l, outcome, ration.Left(n.clock.Steady()) && n.intake.mayShow(l.peer, l.node))
@@ -49,7 +49,7 @@ func (n *Node) dispatch(l *letter, m *message.Message) signedlog.Outcome {
 	case m.Fetch != nil:
 		n.serveFetch(p, node, *m.Fetch, current)
 	case current && m.Push != nil:
-		return n.intake.takePush(p, node, m.Push, l.forwarded)
+		return n.intake.takePush(p, node, m.Push, l.stage)
 	case current && n.forwarder.passReply(l.cameAt, l):
 	case current, m.Vitals != nil:
 		n.receiveFromNode(p, node, m)

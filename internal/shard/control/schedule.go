@@ -27,8 +27,9 @@ const (
 
 type schedule struct {
 	beatAt, lastBeat roster.Time
-	checkpointAt     steady.Time
-	beat             int
+	// heartbeatAt is when the process last had its own.
+	checkpointAt, heartbeatAt steady.Time
+	beat                      int
 	// The beat that began at lastBeat has steps in all, and has taken stepped of them.
 	steps, stepped int
 }
@@ -106,6 +107,7 @@ func (n *Node) beginBeat() {
 	n.schedule.steps, n.schedule.stepped = (len(n.layout.nodes)-1)/(beats*stepSize)+1, 0
 	n.links.deadline.Beat()
 	n.changes.announce()
+	n.probes.keepAlive()
 	n.step()
 	n.auditor.FailOverdue()
 	n.carried.ShowOverdue()
@@ -168,8 +170,12 @@ func (n *Node) everyHeartbeat() {
 	}
 	short := n.links.deadline.Slack >= heartbeat/4
 	if n.watcher.WatchCPU(short); short {
-		n.clock.Starved()
+		// Its heartbeats are then few, so each counts for the time since the last.
+		for range max(1, min(n.clock.Steady().Sub(n.schedule.heartbeatAt), steady.Seldom)/heartbeat) {
+			n.clock.Starved()
+		}
 	}
+	n.schedule.heartbeatAt = n.clock.Steady()
 	n.clock.Review(n.Plan, n.ledger)
 	n.clock.publish()
 	n.dateArrivals()

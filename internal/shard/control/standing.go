@@ -19,7 +19,25 @@ import (
 // sends its clients to them. It is then limping.
 //
 // A second leader costs both replicas CPU. So one takes the lead only from a peer that is worse off: lateness that its own shortage
-// of CPU can explain is not held against that peer.
+// of CPU can explain is not held against that peer. Leading is what makes a process short, so a replica that has lately been
+// as short is no better off, however well it does as a follower.
+
+// strainFading takes a part in so many off a strain at each heartbeat, and so half in 22 s.
+const strainFading = 32
+
+// excuse returns how much of a peer's grace this process would need too, if it led.
+func (ps *peers) excuse(p *peer) time.Duration { return min(ps.me.strain, p.last.Grace) }
+
+// sharedStrain returns how much of this process's grace every replica would need too, if it led.
+func (ps *peers) sharedStrain() time.Duration {
+	shared := ps.probes.deadline.LastingGrace()
+	for _, p := range ps.all {
+		if ps.isReplica(p) && p.said.Nodes != nil {
+			shared = min(shared, p.strain)
+		}
+	}
+	return shared
+}
 
 func (ps *peers) isReplica(p *peer) bool { return p.owned == ps.me.owned }
 
@@ -42,7 +60,7 @@ func (ps *peers) silenceLimit(p *peer) time.Duration {
 	if ps.limping.Load() {
 		return steady.Stall
 	}
-	return silentAfter + ps.rest(p) + ps.probes.deadline.Slack
+	return silentAfter + ps.rest(p) + max(ps.probes.deadline.Slack, ps.excuse(p)/2)
 }
 
 func (ps *peers) rest(p *peer) time.Duration {
@@ -57,6 +75,10 @@ func (p *peer) sound() bool { return p.last.Ready && !p.last.Links.Poor }
 // reviewPaths must be called once a heartbeat.
 func (ps *peers) reviewPaths() {
 	now := ps.clock.Steady()
+	ps.me.strain -= ps.me.strain / strainFading
+	for _, p := range ps.all {
+		p.strain -= p.strain / strainFading
+	}
 	var replicas []paths.Replica
 	for _, p := range ps.heardWithin(steady.Seldom) {
 		replicas = append(replicas, paths.Replica{OwnLinks: p.last.Links, Late: p.way.Late, Prompt: p.way.Prompt(now), Queued: p.way.Queued(now)})

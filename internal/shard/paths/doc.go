@@ -7,7 +7,7 @@
 // # Who leads
 //
 // Each process tells its replicas every 50 ms, and other shards every 300, which nodes are answering it, and follows the first peer that says so. If
-// none does, it probes the node itself. Two leaders cost bytes and nothing else, so no agreement is needed. A peer
+// none does, it probes the node itself. Two leaders harm no answer, so no agreement is needed. A peer
 // whose words have taken over 300 ms there and back for a second counts as dead, until they have been prompt for 15
 // s. The replicas then probe the same 20 nodes once a second, and the one with clearly worse links stands back.
 // While a subregion's primary is out, the processes offer each other their copies of its log, so one that has been
