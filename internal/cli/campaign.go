@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,8 @@ func campaignCommand() *cobra.Command {
 		Long: `Each seed draws a small network with faults and attackers, and simulates nine
 minutes of it. It passes if no promise is broken and the network recovers in
 full once the faults stop. A few seeds begin with an outage of up to five hours.
+One in 50 is an overload: a flood on little CPU, which must be well again 30 s
+after its one fault.
 The command exits with status 1 if a seed fails.
 
 Given files that --show or --shrink printed, it runs those in place of seeds.`,
@@ -34,6 +37,8 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 	addSeedsFlags(cmd, &options.Seeds, 100, &options.Workers)
 	cmd.Flags().IntVar(&options.StopAfter, "stop-after", 0, "stop once `N` seeds have failed")
 	cmd.Flags().DurationVar(&options.Outage, "outage", 0, "begin every seed with an outage of so long, such as 12h or 3d")
+	cmd.Flags().BoolVar(&options.Overload, "overload", false, "make every seed a flood on little CPU, with one fault")
+	cmd.MarkFlagsMutuallyExclusive("overload", "outage")
 	cmd.Flags().BoolVar(&show, "show", false, "print the seed's scenario and run nothing")
 	cmd.Flags().BoolVar(&shrink, "shrink", false, "print the seed's scenario without the faults and attackers that its failure does not need")
 	for _, single := range []string{"show", "shrink"} {
@@ -55,7 +60,7 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 			options.Saved, options.Seeds = append(options.Saved, sc), len(files)
 		}
 		if show || shrink {
-			sc, err := onlyScenario(options)
+			sc, err := onlyScenario(cmd.Context(), options)
 			if err != nil {
 				return err
 			}
@@ -88,15 +93,19 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 		case len(files) > 0:
 			return fmt.Errorf("%d of %d files failed", len(report.Failed), len(files))
 		}
-		return fmt.Errorf("%d seeds failed; replay one with: levee campaign --seed %d --seeds 1", len(report.Failed), report.Failed[0].Seed)
+		replay := fmt.Sprintf("levee campaign --seed %d --seeds 1", report.Failed[0].Seed)
+		if options.Overload {
+			replay += " --overload"
+		}
+		return fmt.Errorf("%d seeds failed; replay one with: %s", len(report.Failed), replay)
 	}
 	return cmd
 }
 
-func onlyScenario(o campaign.Options) (*scenario.Scenario, error) {
+func onlyScenario(ctx context.Context, o campaign.Options) (*scenario.Scenario, error) {
 	switch len(o.Saved) {
 	case 0:
-		return campaign.DrawAfter(o.First, o.Outage)
+		return o.Draw(ctx, o.First)
 	case 1:
 		return o.Saved[0], nil
 	}

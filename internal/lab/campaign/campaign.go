@@ -25,6 +25,8 @@ type Options struct {
 	Seeds int
 	// Outage, unless it is 0, has every seed begin with an outage of so long.
 	Outage time.Duration
+	// Overload has each seed's overload run in place of its mix of faults.
+	Overload bool
 	// Saved scenarios, if there are any, are run in place of the seeds. See Load.
 	Saved []*scenario.Scenario
 	// Workers is how many seeds run side by side: one a core if 0.
@@ -73,6 +75,14 @@ func Load(path string) (*scenario.Scenario, error) {
 	return sc, nil
 }
 
+// Draw returns the scenario that the campaign runs for a seed.
+func (o Options) Draw(ctx context.Context, seed uint64) (*scenario.Scenario, error) {
+	if o.Overload || o.Outage == 0 && seed%overloadEvery == overloadEvery-1 {
+		return DrawOverload(ctx, seed)
+	}
+	return DrawAfter(seed, o.Outage)
+}
+
 // Run tries each seed.
 func Run(ctx context.Context, o Options) (*Report, error) {
 	r := &Report{Failed: []Outcome{}, Drawn: map[string]int{}, Parts: map[api.Label]int{}, FalseAlarms: []uint64{}}
@@ -82,7 +92,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		defer mu.Unlock()
 		return o.StopAfter > 0 && len(r.Failed) >= o.StopAfter
 	}
-	draw := func(i int) (*scenario.Scenario, error) { return DrawAfter(o.First+uint64(i), o.Outage) }
+	draw := func(i int) (*scenario.Scenario, error) { return o.Draw(ctx, o.First+uint64(i)) }
 	if len(o.Saved) > 0 {
 		o.Seeds, draw = len(o.Saved), func(i int) (*scenario.Scenario, error) { return o.Saved[i], nil }
 	}

@@ -96,7 +96,9 @@ func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 		defer t.Close()
 		t.field, err = sc.Field(t.Plan)
 	}
-	if err == nil {
+	if err == nil && isOverload(sc) {
+		err = t.runOverload(ctx, sc)
+	} else if err == nil {
 		err = t.run(ctx, sc)
 	}
 	if err != nil && ctx.Err() == nil {
@@ -164,11 +166,16 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 	if err := cmp.Or(t.checkLabels(ctx, sc), t.checkAgreement(ctx), t.checkCopies(ctx), t.lookAgain(ctx), t.clearAgain(ctx, sc), t.lookAgain(ctx), t.checkReadings(ctx, sc)); err != nil {
 		return err
 	}
+	t.conclude()
+	return nil
+}
+
+// conclude takes the checker's verdict.
+func (t *trial) conclude() {
 	t.Verdict, t.Receipts = t.Result().Result, len(t.stored)
 	for _, v := range t.Verdict.Violations {
 		t.violate(v)
 	}
-	return nil
 }
 
 func (t *trial) violate(v check.Violation) {

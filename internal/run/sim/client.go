@@ -3,6 +3,8 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -84,9 +86,17 @@ func (s *Simulation) Send(q api.Query) { s.ask(loadgen.Query{Class: loadgen.Vari
 
 // Ask is Send, and runs until the query is answered.
 func (s *Simulation) Ask(ctx context.Context, q api.Query) (*api.Answer, error) {
+	return s.AskWithin(ctx, q, math.MaxInt64)
+}
+
+// AskWithin is Ask for a client that gives up, as it may have to if a process is short of CPU.
+func (s *Simulation) AskWithin(ctx context.Context, q api.Query, patience time.Duration) (*api.Answer, error) {
 	var got *loadgen.Exchange
 	s.ask(loadgen.Query{Class: loadgen.Varied, Query: q}, func(x *loadgen.Exchange) { got = x })
-	for got == nil {
+	for sent := s.now; got == nil; {
+		if s.now.Sub(sent) >= patience {
+			return nil, fmt.Errorf("no answer comes within %v", patience)
+		}
 		if err := s.RunUntil(ctx, s.Elapsed()+time.Millisecond); err != nil {
 			return nil, err
 		}
@@ -243,16 +253,18 @@ func (r *request) send() {
 		return
 	}
 	h.waiting = append(h.waiting, r)
-	h.do(func() {
+	h.doOn(queryThread, func() {
 		var pending *control.PendingQuery
 		read := func() {
 			h.waiting = slices.DeleteFunc(h.waiting, func(o *request) bool { return o == r })
-			if r.answer = r.read(pending); !r.void() {
+			r.answer = r.read(pending)
+			h.charge(time.Duration(len(r.answer.Subregions))*priceOfPart + time.Duration(len(r.answer.Readings))*priceOfRow)
+			if !r.void() {
 				r.exchange.answered()
 			}
 		}
 		// The callback runs under the node's lock, so the answer is read afterwards.
-		pending = h.control.Begin(h.time(), r.query(), func() { h.later(0, h.life, func() { h.do(read) }) })
+		pending = h.control.Begin(h.time(), r.query(), func() { h.later(0, h.life, func() { h.doOn(queryThread, read) }) })
 	})
 }
 

@@ -113,7 +113,7 @@ func (p *process) connect(to *process) bool {
 	near.far, far.far = far, near
 	for _, s := range []*side{far, near} {
 		s.life, s.generation = s.process.life, s.process.credentials.running
-		s.process.do(s.open)
+		s.process.doOn(s.thread(), s.open)
 	}
 	return true
 }
@@ -132,14 +132,22 @@ func (s *side) open() {
 	p.node.Connected(p.sim.now, peer)
 }
 
+// thread returns the one that reads the connection.
+func (s *side) thread() thread {
+	if s.process.addr.Role == message.Control && s.far.process.addr.Role == message.Control {
+		return peersThread
+	}
+	return mainThread
+}
+
 func (s *side) isOpen() bool {
 	return s.process.life == s.life && s.process.sides[s.far.process.addr] == s
 }
 
 // offer has the process do some work for the connection, if that is still open by then.
 func (s *side) offer(work func()) (taken bool) {
-	return s.process.running && s.process.life == s.life && s.process.offer(func() {
-		if s.isOpen() {
+	return s.process.running && s.process.life == s.life && s.process.offer(s.thread(), func() {
+		if s.process.charge(priceOfPacket); s.isOpen() {
 			work()
 		}
 	})
@@ -171,7 +179,7 @@ func (s *side) hangUp() {
 // hungUp closes the side as soon as its process can.
 func (s *side) hungUp() {
 	if s.process.running && s.process.life == s.life {
-		s.process.do(s.close)
+		s.process.doOn(s.thread(), s.close)
 	}
 }
 
@@ -205,6 +213,7 @@ func (s *side) deliver(m *message.Message) {
 			logged(p.sim.now, b)
 		}
 	}
+	p.chargeReceived(m)
 	p.node.Receive(p.sim.now, from, m)
 }
 

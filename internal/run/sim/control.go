@@ -8,6 +8,7 @@ import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
+	"example.com/levee/internal/shard/budget"
 	"example.com/levee/internal/shard/clock"
 	"example.com/levee/internal/shard/control"
 )
@@ -20,7 +21,8 @@ type controlHost struct {
 	// going is its clock, as the daemon has it.
 	going func() roster.Time
 	// waiting is the queries that it has been given and has not answered.
-	waiting []*request
+	waiting  []*request
+	tickedAt roster.Time
 }
 
 // asideTakes is how long background work lasts that runs without the lock. Messages and faults come meanwhile.
@@ -33,13 +35,18 @@ func (h *controlHost) open() (_ message.Node, err error) {
 	}
 	monotonic := func() steady.Time { return steady.Start.Add(h.sim.Elapsed()) }
 	h.going = clock.KeepGoing(h.wall, monotonic)
-	h.control, err = control.Open(h.time(), control.Options{
+	options := control.Options{
 		Plan: h.plan, Index: h.addr.Index, Authority: h.sim.authority, Public: h.sim.public, Revisions: h.credentials.book,
 		Incarnation: h.incarnation(), Disk: h.mountCopy(), Origin: h.rollbacks, Out: h.process, Log: log, Monotonic: monotonic,
 		Reopen: func() { h.later(0, h.life, h.reopen) },
-		Go:     func(work func()) { h.later(asideTakes, h.life, func() { h.do(work) }) },
-	})
-	if err != nil {
+		Go:     h.setAside,
+	}
+	if core := h.core; core != nil {
+		options.Worked = h.chargeBatch
+		options.Grace = func() time.Duration { return core.grace(h.sim.now) }
+		options.Behind = func() time.Duration { return max(0, core.unread(h.sim.now)-budget.UsualLag) }
+	}
+	if h.control, err = control.Open(h.time(), options); err != nil {
 		return nil, err
 	}
 	h.control.Listen(func(news []query.News) {
@@ -51,6 +58,15 @@ func (h *controlHost) open() (_ message.Node, err error) {
 		}
 	})
 	return h, nil
+}
+
+func (h *controlHost) setAside(work func()) {
+	h.later(asideTakes, h.life, func() {
+		h.doOn(backgroundThread, func() {
+			h.charge(priceOfAside)
+			work()
+		})
+	})
 }
 
 func (h *controlHost) shard() int { return h.sim.Plan.Serves(h.addr.Index) }
@@ -84,13 +100,52 @@ func (h *controlHost) wall() roster.Time {
 	return h.sim.now.Add(h.faults.Troubles().ClockOffset(h.sim.now))
 }
 
+// Receive leaves the work under the lock to other threads, as the daemon does, if that takes time.
 func (h *controlHost) Receive(_ roster.Time, from message.Addr, m *message.Message) {
-	h.control.Receive(h.time(), from, m)
+	if h.core == nil {
+		h.control.Receive(h.time(), from, m)
+		return
+	}
+	h.control.Arrive(h.time(), from, m, sizeOf(m))
+	h.wakeCrews()
+}
+
+// sizeOf returns about how long a message's frame would be.
+func sizeOf(m *message.Message) (size int) {
+	for _, b := range m.SignedBatches() {
+		size += len(b.Signed)
+	}
+	return size
+}
+
+// wakeCrews gives each a job, if there is work for it and it has none.
+func (h *controlHost) wakeCrews() {
+	wake := func(t thread, take func(roster.Time) bool) {
+		if len(h.core.jobs[t]) == 0 {
+			h.doOn(t, func() {
+				take(h.time())
+				h.wakeCrews()
+			})
+		}
+	}
+	fresh, backlog := h.control.Waiting()
+	if fresh {
+		wake(freshThread, h.control.TakeFresh)
+	}
+	if backlog {
+		wake(backlogThread, h.control.TakeBacklog)
+	}
 }
 
 func (h *controlHost) Synced(_ roster.Time, ticket uint64) { h.control.Synced(h.time(), ticket) }
 
-func (h *controlHost) Tick(roster.Time) { h.control.Tick(h.time()) }
+// Tick pays for the upkeep of the time since the last. A process that has fallen behind leaves beats out.
+func (h *controlHost) Tick(now roster.Time) {
+	const beat = 100 * time.Millisecond
+	h.charge(min(now.Sub(h.tickedAt), beat) * priceOfUpkeep / time.Second * time.Duration(h.plan.Followed(h.addr.Index).Len()))
+	h.tickedAt = now
+	h.control.Tick(h.time())
+}
 
 // Due is at once if the clock was stepped back under the node.
 func (h *controlHost) Due() roster.Time {

@@ -40,12 +40,13 @@ func (s *Simulation) placeProcesses() {
 	}
 	for n, link := range s.scenario.Deployment.Backhaul.Links(s.Plan.Subregions()) {
 		h := &storageHost{process: add(message.Storage, roster.Span{First: n, Last: n})}
-		h.backhaul = s.line(link)
+		h.backhaul, h.budget = s.line(link), s.scenario.CPU.Storage
 		h.host, s.storage = h, append(s.storage, h)
 	}
 	for c := range s.Plan.Controls() {
 		h := &controlHost{process: add(message.Control, s.Plan.Owned(c))}
 		h.site, h.between = s.Plan.Rank(c), s.line(s.scenario.Deployment.Sites.Between.SharedBy(s.Plan.Shards()))
+		h.budget = s.scenario.CPU.Control
 		h.host, s.controls = h, append(s.controls, h)
 	}
 }

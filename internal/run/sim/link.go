@@ -66,7 +66,7 @@ func (p *process) flush() {
 			e.flushAt = due
 			p.later(due.Sub(p.sim.now), p.life, func() {
 				if e.flushAt == due {
-					p.do(func() { e.flushAt = roster.Never; p.touch(e) })
+					p.doOn(timerThread, func() { e.flushAt = roster.Never; p.touch(e) })
 				}
 			})
 		}
@@ -76,7 +76,7 @@ func (p *process) flush() {
 
 // Send implements message.Sender.
 func (p *process) Send(to message.Addr, m *message.Message) {
-	if p.sim.options.Encode {
+	if p.chargeSent(to, m); p.sim.options.Encode {
 		m = p.recode(m)
 	}
 	switch side := p.sides[to]; {
@@ -110,6 +110,7 @@ func (p *process) mayBeCaptured() bool {
 }
 
 func (p *process) transmit(to message.Addr, packet []byte) {
+	p.charge(priceOfPacket)
 	from, packet := p.sides[to], slices.Clone(packet)
 	p.carry(from.far.process, len(packet), func() {
 		side := from.far

@@ -22,7 +22,7 @@ type host interface {
 }
 
 // process stands in for an operating-system process with its disk and its
-// cables. Work takes no virtual time, but waits while the process is stopped.
+// cables. Work waits while the process is stopped, and takes no virtual time unless it has a core.
 type process struct {
 	sim    *Simulation
 	addr   message.Addr
@@ -55,7 +55,9 @@ type process struct {
 	// engine is set if the node runs on the real storage engine. disk then mirrors that.
 	engine *engine
 
-	cpu float64
+	// cpu is the share of its time that a fault leaves it. budget is its share of a core, and core is nil if that is 0.
+	cpu, budget float64
+	core        *processor
 	// sides are its open connections, by peer. dirty are those of its ends that have work to flush.
 	sides map[message.Addr]*side
 	ends  map[message.Addr]*linkEnd
@@ -91,6 +93,10 @@ func (p *process) boot() {
 	}
 	p.running, p.unplugged, p.tickAt = true, false, roster.Never
 	p.life++
+	if p.budget > 0 {
+		p.core = &processor{share: p.budget}
+		p.mark()
+	}
 	p.sides, p.ends = map[message.Addr]*side{}, map[message.Addr]*linkEnd{}
 	p.dialAll()
 	p.guard(func() {
@@ -134,6 +140,7 @@ func (p *process) mount() disk.Disk {
 
 // sync makes the writes so far durable after a while, or ends a process whose disk is full.
 func (p *process) sync(ticket uint64) {
+	p.charge(priceOfSync)
 	if p.faults.Troubles().DiskFull() {
 		p.later(0, p.life, p.die)
 		return
@@ -143,7 +150,7 @@ func (p *process) sync(ticket uint64) {
 	p.lastSync = max(p.lastSync, p.sim.now.Add(took))
 	p.later(p.lastSync.Sub(p.sim.now), p.life, func() {
 		p.disk.Flush(ticket)
-		p.do(func() {
+		p.doOn(timerThread, func() {
 			if p.engine != nil {
 				p.engine.store.Flush()
 			}
@@ -180,10 +187,13 @@ func (p *process) frozen() bool {
 }
 
 // free reports whether the process would do new work at once.
-func (p *process) free() bool { return len(p.backlog) == 0 && !p.frozen() }
+func (p *process) free() bool { return p.core == nil && len(p.backlog) == 0 && !p.frozen() }
 
 // do runs work in the running process, now or when it next gets the CPU.
-func (p *process) do(work func()) {
+func (p *process) do(work func()) { p.doOn(mainThread, work) }
+
+// doInOrder is do for a process whose work takes no time.
+func (p *process) doInOrder(work func()) {
 	if p.free() {
 		p.run(work)
 		return
@@ -199,16 +209,18 @@ func (p *process) run(work func()) {
 }
 
 // offer is like do, for input. A stopped process drops what exceeds maxBacklog.
-func (p *process) offer(work func()) (taken bool) {
-	if taken = len(p.backlog) < maxBacklog; taken {
-		p.do(work)
+func (p *process) offer(t thread, work func()) (taken bool) {
+	if taken = len(p.backlog) < maxBacklog && (p.core == nil || len(p.core.jobs[t]) < maxBacklog); taken {
+		p.doOn(t, work)
 	}
 	return taken
 }
 
 // thaw does the backlog, or arranges to once the process can run.
 func (p *process) thaw() {
-	if !p.frozen() {
+	if p.core != nil {
+		p.runNextJob()
+	} else if !p.frozen() {
 		backlog := p.backlog
 		p.backlog = nil
 		p.guard(func() {
@@ -243,7 +255,7 @@ func (p *process) arm() {
 	life := p.life
 	p.sim.at(due, func() {
 		if p.life == life && p.tickAt == due {
-			p.do(p.tick)
+			p.doOn(timerThread, p.tick)
 		}
 	})
 }
@@ -256,7 +268,7 @@ func (p *process) tick() {
 	p.spins++
 	if p.node.Due() > p.sim.now {
 		p.spins = 0
-	} else if p.spins > maxSpins {
+	} else if p.spins > maxSpins && p.core == nil {
 		p.sim.fail(fmt.Errorf("%s spins: it is due again at once after every Tick", p.addr))
 	}
 }
@@ -270,7 +282,10 @@ type hosted struct {
 func (h hosted) Wake(roster.Time) { h.process.do(func() { h.station.Wake(h.process.sim.now) }) }
 
 func (h hosted) Hear(_ roster.Time, f transceiver.Frame) {
-	h.process.offer(func() { h.station.Hear(h.process.sim.now, f) })
+	h.process.offer(mainThread, func() {
+		h.process.charge(priceOfPacket)
+		h.station.Hear(h.process.sim.now, f)
+	})
 }
 
 func (h hosted) Sent(_ roster.Time, f transceiver.Frame, acknowledged bool) {

@@ -55,7 +55,7 @@ func (p *process) impersonate(thief *attack.Thief, generation int) {
 		if !to.running {
 			continue
 		}
-		to.offer(func() {
+		to.offer(mainThread, func() {
 			for _, m := range messages {
 				if to.admits(p.addr, generation) {
 					to.node.Receive(to.sim.now, p.addr, m)

@@ -62,7 +62,9 @@ func (st *streamClient) tick() {
 	c.rounds++
 	x := st.sim.newExchange(st.Query, func(x *loadgen.Exchange) {
 		c.rounds--
-		if x.Answer != nil && st.connection == c && c.alive() {
+		// As a server does, a process that is short of CPU drops a round that it has held up.
+		heldUp := c.entry.core != nil && x.Received.Sub(x.Sent) >= api.LabelPatience
+		if x.Answer != nil && st.connection == c && c.alive() && !heldUp {
 			st.confirm(round, x.Answer)
 		}
 	})
@@ -125,7 +127,7 @@ func (st *streamClient) hear(h *controlHost, news []query.News) {
 	}
 	// This runs under the node's lock, so the ledger is read afterwards.
 	h.later(0, h.life, func() {
-		h.do(func() {
+		h.doOn(queryThread, func() {
 			if st.connection != c || !c.alive() {
 				return
 			}

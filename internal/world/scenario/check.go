@@ -18,7 +18,7 @@ func (s *Scenario) Check() error {
 	if s.Version != Version {
 		return fmt.Errorf("version %d is unknown: this program reads version %d", s.Version, Version)
 	}
-	if err := cmp.Or(s.Layout.check(), s.Mobility.Check(), s.Radio.Check(), s.Protocol.check(), s.Deployment.check()); err != nil {
+	if err := cmp.Or(s.Layout.check(), s.Mobility.Check(), s.Radio.Check(), s.Protocol.check(), s.Deployment.check(), s.CPU.check()); err != nil {
 		return err
 	}
 	if s.Surge.Happens() && s.Lasts > 0 {

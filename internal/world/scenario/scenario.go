@@ -37,6 +37,7 @@ type Scenario struct {
 	Attackers []Attacker `yaml:"attackers"`
 	Faults    []Fault    `yaml:"faults"`
 	Changes   []Change   `yaml:"changes,omitempty"`
+	CPU       CPU        `yaml:"cpu,omitempty"`
 	Wear      Wear       `yaml:"wear"`
 	Queries   Mix        `yaml:"queries"`
 	Hints     []Hint     `yaml:"hints"`
