@@ -146,9 +146,22 @@ func (v *comparison) latest() {
 	}
 	var census api.Census
 	for _, p := range must(v.c.Latest(v.Context(), api.LatestQuery{Query: v.q, ByPlace: true})).Places {
-		census.Add(p.Census)
+		if !p.PlaceUnknown { // whose sensors the other places have counted
+			census.Add(p.Census)
+		}
 		v.equal("a place's label", p.Label, v.plain.Subregions[p.Subregion].Label)
 	}
+	// A place counts apart the reporting sensors whose newest reading is a band that may be from elsewhere, and does not say how many of those are over.
+	alarmingBands := 0
+	for _, r := range l.Sensors {
+		if r.Band != nil && r.Band[0] != nil && *r.Band[0] >= *l.Limits.High {
+			alarmingBands++
+		}
+	}
+	calmBands := len(slices.DeleteFunc(slices.Clone(l.Sensors), func(r api.LastReading) bool { return r.Band == nil })) - alarmingBands
+	over := l.Census.Over - census.Over
+	v.equal("the unlocated sensors are among those with bands", 0 <= over && over <= min(census.Unlocated, alarmingBands) && census.Unlocated-over <= calmBands, true)
+	census.Reporting, census.Over, census.Unlocated = census.Reporting+census.Unlocated, census.Over+over, 0
 	v.equal("the places' census", census, l.Census)
 }
 
