@@ -208,11 +208,3 @@ func (s *Server) askHub(ctx context.Context, hub int, way lane, queries []batche
 	s.peers.hubsRoundTrip.Store(int64(reply.RoundTrip))
 	return outcomes, nil
 }
-
-// untilNextRound has the streams of a wide network's whole levee keep in step by the clock, so that their rounds share batches.
-func (f *feed) untilNextRound() time.Duration {
-	if len(f.resolved.Subregions) <= (wideFrom-1)*f.feeds.server.Plan.ShardSize {
-		return query.AskEvery
-	}
-	return query.AskEvery - time.Duration(time.Now().UnixNano())%query.AskEvery
-}

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"math/bits"
 	"time"
 
 	"example.com/levee/api"
@@ -30,6 +31,19 @@ type round struct {
 type joined struct {
 	readers []*reader
 	first   query.Round
+}
+
+// feedsInStep is about the most feeds whose rounds begin together. More would hold other queries up.
+const feedsInStep = 64
+
+// untilNextRound has feeds keep in step by the clock, so that their rounds share probes. Those of a wide network's
+// whole levee are all in one step, at every process, so that they share batches too.
+func (f *feed) untilNextRound() time.Duration {
+	step := query.AskEvery
+	if len(f.resolved.Subregions) <= (wideFrom-1)*f.feeds.server.Plan.ShardSize {
+		step >>= bits.Len64(uint64(f.feeds.running.Load() / feedsInStep))
+	}
+	return query.AskEvery - time.Duration(time.Now().UnixNano())%step
 }
 
 // begin starts a round, unless too many are under way.
