@@ -56,7 +56,8 @@ var plants = []plant{
 	}},
 	{"danger/share-is-ignored", "readings met a rule", []edit{{"alarm/danger/judge.go", ">= r.Share*float64(of)", ">= 0"}}},
 	{"danger/only-the-last-period-counts", "raise a danger alarm", []edit{
-		{"ledger/heard.go", "max(l.floor, l.plan.PeriodAt(from+1))", "max(l.floor, l.plan.PeriodAt(to))"},
+		{"alarm/danger/series.go", "return between(s.readings, from, to)", "return between(s.readings, max(from, s.before(end-1)), to)"},
+		{"alarm/danger/tallies.go", "from := end.Add(-r.Window())", "from := max(end.Add(-r.Window()), t.plan.PeriodStart(t.plan.PeriodAt(end))-1)"},
 	}},
 	{"danger/late-readings-go-unjudged", "however late", []edit{{"alarm/watch/danger_monitor.go", "o.lookBack(l)", "_ = o.lookBack"}}},
 	{"danger/counts-follow-the-largest-subregion", "of any size", []edit{
