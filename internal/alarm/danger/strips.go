@@ -93,8 +93,16 @@ func (t *trial) spells() *strips {
 	first := stepOf(known.From.Add(-t.memory))
 	all := t.signsOf(first, stepOf(known.To))
 	s.follow(first, all)
-	if slices.ContainsFunc(all, func(step signs) bool { return step.vacant }) {
-		s.vacancies = t.vacancies(known)
+	// Each vacancy lies within one run of vacant steps.
+	var run Span
+	for i, now := range all {
+		step := first.Add(time.Duration(i) * Step)
+		if now.vacant && (i == 0 || !all[i-1].vacant) {
+			run.From = max(known.From, step)
+		}
+		if run.To = min(known.To, step.Add(Step)); now.vacant && (i+1 == len(all) || !all[i+1].vacant) && run.From <= run.To {
+			s.vacancies = append(s.vacancies, t.vacancies(run)...)
+		}
 	}
 	t.runs = s
 	return s
