@@ -155,17 +155,21 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) *entry {
 	if h.Attempt == 0 && h.Subregion == n.Index && h.Alarming(n.Plan) {
 		n.flood.count(n.now)
 	}
+	n.enqueue(e)
+	return e
+}
 
+// enqueue adds an entry to the next batch.
+func (n *Node) enqueue(e *entry) {
 	if len(n.open) == 0 {
 		n.flushAt = steady.Never
 	}
-	n.flushAt = min(n.flushAt, n.flushBy(&h))
-	n.open, n.openBytes = append(n.open, e), n.openBytes+len(encoded)
+	n.flushAt = min(n.flushAt, n.flushBy(&e.Header))
+	n.open, n.openBytes = append(n.open, e), n.openBytes+len(e.encoded)
 	// A batch of a quarter of a portion already holds up a narrow link for most of a second.
 	if len(n.open) == signedlog.MaxEntries || n.openBytes >= catchup.Portion/4 {
 		n.flush()
 	}
-	return e
 }
 
 // join finds a rider's head. A pack's reports come one after another, from the gateway or from a neighbour's log.
@@ -238,6 +242,9 @@ func (n *Node) flush() {
 	}
 	batch := n.own.Append(n.Keys.Signer, n.chain, entries)
 	n.payFor(batch)
+	if n.cutOff() {
+		n.outage.batches++
+	}
 	n.flushes.Take(n.now, 1)
 	f := &flight{batch: batch, entries: n.open, flushedAt: n.now, ticket: n.sync(nil), due: n.now.Add(steady.Lapse)}
 	n.open, n.openBytes, n.lastFlush = nil, 0, n.now

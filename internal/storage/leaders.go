@@ -26,7 +26,8 @@ func (n *Node) probedBy(from message.Addr) {
 		n.leaders[i].until, n.carried.probed = n.now.Add(steady.Lapse), n.now
 		return
 	}
-	n.leaders, n.outage, n.upkeep.due = append(n.leaders, leader{from, n.now.Add(steady.Lapse)}), outage{}, 0
+	n.leaders, n.upkeep.due = append(n.leaders, leader{from, n.now.Add(steady.Lapse)}), 0
+	n.endOutage()
 	n.carried.doubtLink()
 	n.carried.probed = n.now
 	n.hopeAt = n.now

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"example.com/levee/internal/proto/catchup"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/steady"
@@ -21,7 +22,10 @@ const (
 )
 
 // outage is what the node has logged since it was cut off.
-type outage struct{ remembered map[signedlog.Row]bool }
+type outage struct {
+	remembered map[signedlog.Row]bool
+	batches    int
+}
 
 // takeWhileCutOff reports whether a report is worth logging.
 func (n *Node) takeWhileCutOff(e *entry) bool {
@@ -48,11 +52,33 @@ func (n *Node) takeWhileCutOff(e *entry) bool {
 // leaveChain begins a new chain. A batch counts only after its parent, so this is
 // how fresh readings pass a backlog, on their way to answers and to receipts alike.
 // It does so seldom, since every holder keeps each chain's tip.
-func (n *Node) leaveChain(chain signedlog.Incarnation) {
+func (n *Node) leaveChain(chain signedlog.Incarnation) (left bool) {
 	if chain != n.chain || n.chainAt != 0 && n.now.Sub(n.chainAt) < steady.Seldom {
-		return
+		return false
 	}
 	n.chain = signedlog.ChainFor(n.chain.Next(), n.Keys.Signer, n.Public.Storage[n.Index])
 	n.chainAt, n.holdings.announced = n.now, nil // the next reply is whole, and so names it
 	n.changed()
+	return true
+}
+
+// endOutage must be called when the node gets a new leader, before that is sent any batch. If the outage has left a backlog, the node
+// passes it without waiting to be told. The batches in flight are behind it too, so their alarming readings are logged again, and go first.
+func (n *Node) endOutage() {
+	backlog := n.outage.batches > catchup.LongRun
+	if n.outage = (outage{}); !backlog || !n.leaveChain(n.chain) {
+		return
+	}
+	n.name(n.flights)
+	behind := n.flights
+	n.flights = nil
+	for _, f := range behind {
+		for i, e := range f.entries {
+			if e.abandoned = !e.resendsQuickly() || !e.Alarming(n.Plan); !e.abandoned {
+				e.encoded = f.batch.Entries[i]
+				n.enqueue(e)
+			}
+		}
+	}
+	n.flush()
 }

@@ -95,3 +95,29 @@ func TestANodeLeavesOnlyItsLiveChainAndAtMostOnceAMinute(t *testing.T) {
 		t.Error("it leaves again too soon, at a stale request, or never")
 	}
 }
+
+func TestAfterAnOutageTheLatestAlarmingReadingsGoFirstInANewChain(t *testing.T) {
+	for lasts, backlog := range map[int]bool{5: false, 30: true} {
+		r := newRig(t)
+		old := r.status().Chain
+		r.cutOff()
+		for i := range lasts {
+			r.log(r.reading(self, i))
+			r.sync()
+		}
+		x := r.alarming(self)
+		r.log(x)
+		r.node.Connected(r.now, center)
+		r.cut = false
+		pushed := r.wait(time.Second)
+		if passes := pushed[0].Head.Incarnation != old; passes != backlog {
+			t.Fatalf("after %d batches it first sends %v", lasts, pushed[0].Head)
+		}
+		if backlog && (len(pushed) != 1 || len(pushed[0].Entries) != 1 || len(named(r.status().Holdings)) != 1) {
+			t.Errorf("it sends %d batches, and names %v", len(pushed), named(r.status().Holdings))
+		}
+		if r.confirm(pushed[len(pushed)-1]); r.backupOf(x) < 0 {
+			t.Errorf("after %d batches, the alarming reading gets no receipt", lasts)
+		}
+	}
+}
