@@ -77,7 +77,12 @@ func (r *Router) knownCutOff(now roster.Time, node int) bool {
 // answer it, so it has the backlog's rank. Outside a flood, alarming readings and first tries keep theirs. Only a
 // receipt shows that an outage is over, so sensors that refused each other's first tries would stay unheard after it.
 func (r *Router) givesWay(now roster.Time, h *report.Header, holder uint8) bool {
-	keepsRank := !r.owner.InFlood() && (r.urgent(h) || r.rankOf(now, h) == firstTry)
+	first := r.rankOf(now, h) == firstTry
+	keepsRank := !r.owner.InFlood() && (r.urgent(h) || first) || first && holder == 0 && h.Alarming(r.plan) && now < r.loggingUntil
 	return r.CallsInVain(now, h, holder) || r.TrainsRun(now) && r.owner.Unheard() &&
 		(holder != 0 && !r.Affords(now, futileFailover) || !keepsRank && r.pressure(now).refuses(backlog))
 }
+
+// A primary that is only cut off logs what it hears, and shows that the moment its link is back. So even in a flood, the first
+// try of an alarming reading keeps its rank for loggingFor periods after a relay has seen such a node's note.
+const loggingFor = 4
