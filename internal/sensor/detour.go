@@ -10,10 +10,10 @@ import (
 // or beside a second dead node, nor for half in a flood. On such a detour a sensor gathers its ordinary readings, and sends them in one pack.
 
 const (
-	// A primary is taken for dead once it has missed deadAfter readings in a row. On a long, poor path a live one misses two or three.
+	// With no other sign, a primary is taken for dead once it has missed deadAfter readings in a row. On a long, poor path a live one misses two or three.
 	deadAfter = 4
 	// gatherReadings fit in a frame with their witness records, and leave time for several tries within five minutes.
-	gatherReadings = 4
+	gatherReadings = 3
 	// A pack that gets no answer goes again with each new reading, up to detourTries times. Every otherEvery-th goes to the other backup.
 	detourTries, otherEvery = 10, 4
 	// floodedLoad is the most Plan.DetourLoad that leaves room for a flood's alarming readings and their trains.
@@ -49,10 +49,16 @@ func (s *Sensor) reviewDetour(now roster.Time, h *report.Header) {
 	s.primaryAlone = s.aloneAt != 0 && now.Sub(s.aloneAt) < 2*s.plan.Period
 	s.crowded = false
 	// Receipts on their way to others show that the primary is alive, or back.
-	if in := s.standIn; in.known && !s.router.ReceiptsPass(now) && in.dead == h.Subregion && s.unanswered >= deadAfter && s.unheard <= detourTries {
+	if in := s.standIn; in.known && !s.router.ReceiptsPass(now) && in.dead == h.Subregion && s.primarySeemsDead() && s.unheard <= detourTries {
 		load := s.plan.AsPlanned().DetourLoad(in.dead, in.node, s.plan.BetweenBackups(in.dead) && !s.twoAreOut(now))
 		s.crowded = load > 1 || load > floodedLoad && s.gauge.flood()
 	}
+}
+
+// primarySeemsDead counts one missed reading as enough if the neighbours are pleading too. Until sensors gather, the relays
+// beside the backup spend their budget at twice the pace that they can keep up, and then refuse packs for minutes.
+func (s *Sensor) primarySeemsDead() bool {
+	return s.unanswered >= deadAfter || s.unanswered > 0 && s.gauge.outage()
 }
 
 // noteStandIn takes an answered sending.

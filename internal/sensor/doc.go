@@ -59,6 +59,12 @@
 // called a plea, and from the fourth it goes to a backup too. A backup's custody note stops the quick tries, since
 // the reading is then in answers. After 16 s the reading joins the sensor's backlog.
 //
+// # Wait notes
+//
+// A node that will answer late says so, and is not sent that report again. Its note cancels nothing else. After the notes
+// of a connected primary and of a backup, the reading goes to the backlog. If the backup takes custody instead, an
+// alarming reading goes to the primary twice more, since the detector needs that to name a primary that drops readings.
+//
 // # Packs
 //
 // Most of a hop's airtime goes on the wake-up, the headers and the receipt. So the backlog travels in packs: a
@@ -72,8 +78,8 @@
 // # Crowded detours
 //
 // The relays beside a backup have room for half of another subregion's reports. A detour is crowded if it must take
-// more, as at an end of the levee or beside a second dead node, or if there is a flood. A sensor there gathers four
-// ordinary readings and sends them together, so they are rows within about two minutes. An alarming reading never
+// more, as at an end of the levee or beside a second dead node, or if there is a flood. A sensor there gathers three
+// ordinary readings and sends them together, so they are rows within about a minute. An alarming reading never
 // waits.
 //
 // # Alarming readings

@@ -18,6 +18,9 @@
 // A node whose backups are both out can give no receipt, so it answers every report with a note, for as long as the
 // control center hears it.
 //
+// A report gets a wait note if its answer is 0.2 s later than usual, and as soon as its batch is due while batches stand
+// in a queue. What is usual is the median of one batch in each of the last seven periods, and at most 1.5 s.
+//
 // # Lulls among few sensors
 //
 // Where few sensors are in range they often all walk out of it, which no process can tell from a cut. So with n in
@@ -40,7 +43,7 @@
 //
 // A node that is cut off goes on logging, and answers with custody notes in place of receipts. Those rest on one
 // disk, so a sensor still sends the reading to a backup if one answers first. After the repair it begins a new
-// chain, so fresh batches are shown and acknowledged at once while the backlog follows. The subregion is available
+// chain with its latest alarming readings, so fresh batches are shown and acknowledged at once while the backlog follows. The subregion is available
 // again once the control center has read the backlog. While all of a subregion's holders are out, operators' actions
 // are confirmed on two replicas' disks instead, except for an enrolment.
 //

@@ -113,3 +113,18 @@ func (w *watched) requireShownWithinFiveMinutes(until time.Duration) {
 		w.Errorf("%d of %d alarming readings were not shown within five minutes", late, all)
 	}
 }
+
+// The trains have tired every relay by then, and no sensor has had a receipt for minutes.
+func TestAFloodsFreshReadingsShowAtOnceWhenAllLinksReturn(t *testing.T) {
+	t.Parallel()
+	const repair = 150 * time.Second
+	w := watch(t, `
+layout: {subregions: 3}
+deployment: {replicas: 1, backhaul: cellular}
+values: {floods: [{subregions: all, at: 5s, rise: 5s, share: 0.95}]}
+faults: [{what: cut, who: storage 0-2, from: backhaul, at: 30s, for: 2m}]`)
+	w.runUntil(repair + 15*time.Second)
+	if lacking, all := w.unshown(repair-10*time.Second, repair+13*time.Second, true, alarming); all < 150 || lacking*10 > all {
+		t.Errorf("%d of the %d latest alarming readings do not show", lacking, all)
+	}
+}

@@ -73,3 +73,17 @@ func TestReadingsArePromptAsSoonAsAnEndNodeIsBack(t *testing.T) {
 		t.Errorf("%d of %d readings were no rows by the watermark", late, all)
 	}
 }
+
+// Seed 3 has few relays beside the backup, which the first minutes' resends would tire.
+func TestAnEndNodesReadingsAreRowsAMinuteAfterTheyAreTaken(t *testing.T) {
+	t.Parallel()
+	w := watch(t, `
+seed: 3
+layout: {subregions: 3}
+deployment: {replicas: 1}
+faults: [{what: kill, who: storage 0, at: 35s}]`)
+	w.runUntil(340 * time.Second)
+	if late, all := w.unshown(100*time.Second, 280*time.Second, false, func(e truth.Event) bool { return e.Subregion == 0 }); all < 500 || late*25 > all {
+		t.Errorf("%d of %d readings that are one to four minutes old are no rows", late, all)
+	}
+}

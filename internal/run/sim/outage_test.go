@@ -3,6 +3,7 @@ package sim_test
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
+	"example.com/levee/internal/world/truth"
 )
 
 // outage is a levee whose faults can leave the middle of it out of everyone's hearing.
@@ -249,24 +251,35 @@ func TestSensorsThatDrownBehindAnOverloadedDetourAlarm(t *testing.T) {
 	}
 }
 
-// The flood's own reports use up the relays' budget, with every node working. When they have done so is down to chance.
+// The flood's own reports use up the relays' budget, with every node working. When they have done so is down to chance,
+// and is later the better the relays husband it. So the alarm is timed from then.
 func TestSensorsBehindAFullPathAreOnlyUnheard(t *testing.T) {
 	t.Parallel()
-	var opened []time.Duration
+	var took []time.Duration
 	for seed := range uint64(3) {
 		sc := detourScenario(t, 600, "")
 		sc.Seed += seed
-		silence := tellWith(t, sc, sim.Options{}).alarmsAt(5*time.Minute+30*time.Second, api.Silence)
+		unanswered := map[readingKey]bool{}
+		silence := tellWith(t, sc, sim.Options{Truth: sinkFunc(func(e truth.Event) {
+			switch key := (readingKey{e.Sensor, e.Time}); {
+			case e.Event == truth.Produced:
+				unanswered[key] = true
+			case e.Event == truth.Acknowledged && time.Duration(e.At-e.Time)*time.Millisecond < 20*time.Second:
+				delete(unanswered, key)
+			}
+		})}).alarmsAt(5*time.Minute+30*time.Second, api.Silence)
 		if len(silence) == 0 || slices.ContainsFunc(silence, func(a api.Alarm) bool {
 			return !strings.Contains(a.Reason, "losing living sensors' reports too, so it is not known")
 		}) {
 			t.Fatalf("seed %d: got %+v", sc.Seed, silence)
 		}
+		// The path is full once 30 readings have had no receipt in time.
+		full := slices.SortedFunc(maps.Keys(unanswered), func(a, b readingKey) int { return cmp.Compare(a.taken, b.taken) })[30].taken
 		first := slices.MinFunc(silence, func(a, b api.Alarm) int { return cmp.Compare(a.Opened, b.Opened) })
-		opened = append(opened, time.Duration(first.Opened-sim.Start.Stamp())*time.Millisecond)
+		took = append(took, time.Duration(first.Opened-full)*time.Millisecond)
 	}
-	if max(opened[0], min(opened[1], opened[2])) > 5*time.Minute {
-		t.Errorf("the alarms opened at %v", opened)
+	if max(took[0], min(took[1], took[2])) > 205*time.Second {
+		t.Errorf("the alarms opened %v after the path was full", took)
 	}
 }
 

@@ -16,8 +16,8 @@
 //
 // # A thin place
 //
-// At a thin place even first tries can be too many. A relay that is spending too fast then refuses some, those with
-// riders last, and the reading comes a period late as a rider. It also marks the receipts that it passes back, and
+// At a thin place even first tries can be too many. A relay that is spending too fast then refuses some that have
+// no riders, and the reading comes a period late as a rider. It also marks the receipts that it passes back, and
 // for three periods their sensors make no quick resends of ordinary readings.
 //
 // # Choosing a hop
@@ -29,7 +29,7 @@
 // A sensor picks a neighbour that is nearer to the destination. It avoids one that is more loaded than the rest, has
 // just failed to acknowledge a frame, or has taken reports that got no receipt. A resend must go another way at
 // every hop. When a link fails, the sender tries up to five neighbours and then drops the report, and the origin
-// resends it. Relays remember each report for 10 s, so that its receipt can retrace the hops.
+// resends it. Relays remember each report for 10 s, or 20 after a note, so that its receipt can retrace the hops.
 //
 // # The transmit budget
 //

@@ -60,7 +60,7 @@ func (l limit) allows(length, share, budget float64) bool {
 // limits has one for each rank. Over the whole window each of the repeats' comes to less than where first tries are shed.
 // Late readings are in no hurry, so their bursts are small. For that of first tries, see defers.
 var limits = [...]limit{
-	firstTry:  {0.55, 0.33},
+	firstTry:  {0.5, 0.45},
 	hurry:     {0.55, 0.3},
 	retry:     {0.46, 0.28},
 	lateAlarm: {0.55, 0.15},
@@ -115,16 +115,13 @@ func (r *Router) Admits(now roster.Time, h *report.Header, holder uint8) bool {
 	return r.Affords(now, Routine)
 }
 
-// packLimit is that of an ordinary first try with riders.
-var packLimit = limit{0.55, 0.42}
-
 // defers reports whether to refuse an ordinary first try for now. At a thin place even first tries can be too many, and would leave the
-// relay nothing for minutes. The reading is back a period later as a rider, at a fraction of the cost, so packs are refused last.
+// relay nothing for minutes. The reading is back a period later as a rider, at a fraction of the cost, so packs are never put off.
 func (r *Router) defers(now roster.Time, h *report.Header, p Parcel) bool {
 	if r.urgent(h) || h.Attempt > 0 {
 		return false
 	}
-	return !r.within(now, limits[firstTry]) && (!r.within(now, packLimit) || len(report.Unpack(r.plan, p.Encoded)) == 1)
+	return !r.within(now, limits[firstTry]) && len(report.Unpack(r.plan, p.Encoded)) == 1
 }
 
 func (r *Router) within(now roster.Time, l limit) bool {

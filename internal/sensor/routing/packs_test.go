@@ -82,7 +82,7 @@ func TestARelayThatOutrunsItsBudgetRefusesPacksLast(t *testing.T) {
 		spent  float64
 		riders int
 		passes bool
-	}{{0.3, 0, true}, {0.4, 0, false}, {0.4, 1, true}, {0.45, 1, false}} {
+	}{{0.4, 0, true}, {0.5, 0, false}, {0.5, 1, true}, {0.92, 1, false}} {
 		if r := newRelay(t); r.passesOn(100, r.freshPack(c.spent, c.riders)) != c.passes {
 			t.Errorf("%+v went the other way", c)
 		}
