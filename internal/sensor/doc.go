@@ -61,9 +61,9 @@
 //
 // # Wait notes
 //
-// A node that will answer late says so, and is not sent that report again. Its note cancels nothing else. After the notes
-// of a connected primary and of a backup, the reading goes to the backlog. If the backup takes custody instead, an
-// alarming reading goes to the primary twice more, since the detector needs that to name a primary that drops readings.
+// A node that will answer late says so, and is not sent that report again. A primary's note cancels nothing else.
+// After a backup's, the reading goes to the backlog. If the backup takes custody instead, an alarming reading goes to
+// the primary twice more, since the detector needs that to name a primary that drops readings.
 //
 // # Packs
 //

@@ -31,7 +31,8 @@ type entry struct {
 	failed []roster.SensorID
 	// custody says that a neighbouring storage node has logged the report.
 	custody bool
-	notices
+	// primaryHeard says that its primary has sent a note in place of a receipt.
+	primaryHeard bool
 
 	// steps is what is left of the entry's first, quick attempts, and due is the time of the next.
 	steps []step
@@ -192,7 +193,7 @@ func (s *Sensor) settle(now roster.Time, e *entry, sent sending, custody bool) {
 		s.mark(e, sent, flash.Custody)
 		e.custody = true
 		s.shelve(now, e)
-		s.testPrimary(now, e)
+		e.testPrimary(now)
 		if e.from != nil && e.from.Standing == flash.Unlogged {
 			s.restUntil = now.Add(longestRest)
 		}

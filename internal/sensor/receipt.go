@@ -65,7 +65,7 @@ func (s *Sensor) answered(now roster.Time, stub routing.Stub) {
 // so it still goes to a backup if one of those answers first.
 func (s *Sensor) leaveWithPrimary(now roster.Time, e *entry, sent sending) {
 	if !s.silent() || !e.header.HasReading {
-		e.spare(e.header.Subregion)
+		e.primaryHeard = !e.custody
 		return
 	}
 	s.mark(e, sent, flash.Noted)

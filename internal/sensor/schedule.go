@@ -92,7 +92,8 @@ func (s *Sensor) pleaCarriers() int {
 
 func (s *Sensor) takeStep(now roster.Time, e *entry) {
 	next := e.steps[0]
-	if !s.hasHeard(now, e, next.to) && (e.alarming || s.affords(now, e, next.to)) {
+	cancelled := next.to == primary && e.primaryHeard
+	if !cancelled && (e.alarming || s.affords(now, e, next.to)) {
 		// In an outage the witnesses' reports fare no better, and pleas only lengthen them.
 		if next.plead && (e.alarming || !s.gauge.outage() && !s.router.TrainsRun(now)) {
 			s.plead(now, e, next.couriers)
@@ -104,11 +105,11 @@ func (s *Sensor) takeStep(now roster.Time, e *entry) {
 		case next.to == primary && e.header.Attempt > 0 && s.router.CallsInVain(now, &e.header, 0):
 		case next.to == primary || now >= s.overdue(e, next.to):
 			s.send(now, e, next.to, s.lane(e))
-		case s.unanswered <= 1 && !s.hasHeard(now, e, primary):
+		case s.unanswered <= 1 && !e.primaryHeard:
 			s.send(now, e, primary, s.lane(e))
 		}
 	}
-	e.steps, e.due = e.steps[1:], now.Add(s.waitAfter(now, e, next))
+	e.steps, e.due = e.steps[1:], now.Add(s.waitAfter(e, next))
 	switch {
 	case len(e.steps) == 0:
 		s.shelve(now, e)

@@ -92,7 +92,7 @@ func TestHowOftenAnAlarmingReadingGoesToNodesThatGiveNoReceipt(t *testing.T) {
 		want    [3]int
 	}{
 		"all are slow":            {[3]answer{askToWait, askToWait, askToWait}, [3]int{1, 1, 0}},
-		"all are cut off":         {[3]answer{takeCustody, askToWait, askToWait}, [3]int{1, 1, 1}},
+		"the primary is cut off":  {[3]answer{takeCustody, askToWait, askToWait}, [3]int{1, 1, 0}},
 		"only the primary claims": {[3]answer{askToWait, takeCustody, takeCustody}, [3]int{3, 1, 0}},
 	} {
 		sendings, wagons := firstReading(t, alarming, c.answers)

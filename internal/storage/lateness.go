@@ -109,19 +109,14 @@ func (n *Node) sendNotes() {
 	n.owed = slices.DeleteFunc(n.owed, func(o owedNote) bool {
 		due := !o.answered() && n.now >= o.flushBy.Add(grace)
 		if due {
-			notes = append(notes, n.waitNote(o.entry))
+			o.late = true
+			notes = append(notes, report.Receipt{Report: o.id, Slot: o.Slot, Tag: o.id.WaitTag(n.ring.For(o.Sensor)), Wait: true})
 		}
 		return due || o.answered()
 	})
 	if notes != nil {
 		n.Air(n.hostNow, notes)
 	}
-}
-
-// waitNote returns the note for an entry, and marks that as late.
-func (n *Node) waitNote(e *entry) report.Receipt {
-	e.late = true
-	return report.Receipt{Report: e.id, Slot: e.Slot, Tag: e.id.WaitTag(n.ring.For(e.Sensor)), Wait: true}
 }
 
 // needless reports whether an adopted reading's receipt would go the long way, through a backup's gateway, just after

@@ -15,7 +15,6 @@ import (
 //
 // The node answers each reading of its own with a custody note. A sensor that reaches no
 // backup either then stops sending an ordinary one, and after the repair sends first those that had no note.
-// A neighbour's reading gets a wait note, since it is of no use to send that here again.
 const (
 	// maxRemembered is about five hours of a subregion's readings. One that is still sent after that is logged once more.
 	maxRemembered = 1 << 17
@@ -30,13 +29,9 @@ type outage struct {
 // takeWhileCutOff reports whether a report is worth logging.
 func (n *Node) takeWhileCutOff(e *entry) bool {
 	h := &e.Header
-	switch {
-	case !h.HasReading || e.via != n.Index:
-	case h.Subregion == n.Index:
+	if h.HasReading && h.Subregion == n.Index && e.via == n.Index {
 		e.late = true
 		n.Air(n.hostNow, []report.Receipt{{Report: e.id, Slot: h.Slot, Tag: e.id.CustodyTag(n.ring.For(h.Sensor)), Custody: true}})
-	case e.resendsQuickly():
-		n.Air(n.hostNow, []report.Receipt{n.waitNote(e)})
 	}
 	key := signedlog.Row{Slot: h.Slot, Value: h.Value}
 	if !h.HasReading || n.remembered[key] || h.Subregion != n.Index && !h.Alarming(n.Plan) {
