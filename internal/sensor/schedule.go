@@ -92,8 +92,7 @@ func (s *Sensor) pleaCarriers() int {
 
 func (s *Sensor) takeStep(now roster.Time, e *entry) {
 	next := e.steps[0]
-	cancelled := next.to == primary && e.primaryHeard
-	if !cancelled && (e.alarming || s.affords(now, e, next.to)) {
+	if !s.cancels(e, next) && (e.alarming || s.affords(now, e, next.to)) {
 		// In an outage the witnesses' reports fare no better, and pleas only lengthen them.
 		if next.plead && (e.alarming || !s.gauge.outage() && !s.router.TrainsRun(now)) {
 			s.plead(now, e, next.couriers)
@@ -109,7 +108,7 @@ func (s *Sensor) takeStep(now roster.Time, e *entry) {
 			s.send(now, e, primary, s.lane(e))
 		}
 	}
-	e.steps, e.due = e.steps[1:], now.Add(s.waitAfter(e, next))
+	e.steps, e.due = e.steps[1:], now.Add(next.wait)
 	switch {
 	case len(e.steps) == 0:
 		s.shelve(now, e)

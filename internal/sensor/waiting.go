@@ -1,7 +1,7 @@
 package sensor
 
 import (
-	"time"
+	"slices"
 
 	"example.com/levee/internal/proto/roster"
 )
@@ -9,12 +9,8 @@ import (
 // When receipts are late everywhere, resends only make them later. So a storage node that cannot answer in time sends
 // a wait note, and the sensor does not send it that report again.
 //
-// The primary may be captured, so its note cancels only the steps that were aimed at it, which it could have ignored
+// The primary may be captured, so its note cancels the steps that were aimed at it, which it could have ignored
 // anyway. A backup is asked, and the trains are boarded, as soon as ever.
-
-// backupPatience is how long a reading that its primary has heard waits for a backup's answer, in a flood.
-// The way there is four times as long, and every neighbour's reading is on it too.
-const backupPatience = 4 * time.Second
 
 // holdOn acts on a genuine wait note from the node that a sending was aimed at. A backup's ends the quick attempts, as
 // its custody note will. It does not show that the backup can reach the control center, so it counts as no answer.
@@ -28,12 +24,11 @@ func (s *Sensor) holdOn(now roster.Time, e *entry, sent sending) {
 	}
 }
 
-// waitAfter returns how long to wait after a step.
-func (s *Sensor) waitAfter(e *entry, taken step) time.Duration {
-	if e.primaryHeard && taken.to != primary && s.gauge.flood() {
-		return max(taken.wait, backupPatience)
-	}
-	return taken.wait
+// cancels reports whether the primary's note has made a step needless. The way to a backup is four times as long, and
+// in a flood all the neighbours' readings take it too. So there a reading goes that way only once, and then by train.
+func (s *Sensor) cancels(e *entry, next step) bool {
+	toBackup := func(sent sending) bool { return sent.to != primary }
+	return e.primaryHeard && (next.to == primary || s.gauge.flood() && slices.ContainsFunc(e.sendings, toBackup))
 }
 
 // testPrimary must be called when a backup has taken custody. Batches are moving then, so a primary that has only sent

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
 	"example.com/levee/internal/sensor"
@@ -29,8 +30,8 @@ func forgeWait(sent carried, _ *keys.MAC) routing.Stub {
 }
 
 // firstReading returns when a sensor sends its first reading to each of its three holders, and when it sends wagons.
-// Holders answer at once, or not at all.
-func firstReading(t *testing.T, value roster.Value, answers [3]answer) (sendings [3][]time.Duration, wagons []time.Duration) {
+// Its neighbours measure the other value. Holders answer at once, or not at all.
+func firstReading(t *testing.T, value, neighbours roster.Value, answers [3]answer) (sendings [3][]time.Duration, wagons []time.Duration) {
 	plan, err := roster.NewPlan(roster.DefaultConfig(start, 4))
 	if err != nil {
 		t.Fatal(err)
@@ -42,8 +43,9 @@ func firstReading(t *testing.T, value roster.Value, answers [3]answer) (sendings
 	for s.Wake(start); b.wake < taken.Add(14*time.Second); {
 		now := b.wake
 		for i, x := range []float64{215, 265} {
-			s.Hear(now, transceiver.Frame{From: transceiver.OfSensor(roster.SensorID(20 + i)), To: transceiver.Broadcast,
-				Payload: (&routing.Beacon{Fix: transceiver.Fix{X: x, Y: 30}}).Encode(plan)})
+			h := report.Header{Slot: roster.Slot{Sensor: id + 2*roster.SensorID(1+i)}, HasReading: true, Value: neighbours}
+			beacon := routing.Beacon{Fix: transceiver.Fix{X: x, Y: 30}, HasDigest: true, Digest: report.Digest{Claim: h.Claim(plan)}}
+			s.Hear(now, transceiver.Frame{From: transceiver.OfSensor(h.Sensor), To: transceiver.Broadcast, Payload: beacon.Encode(plan)})
 		}
 		for s.Wake(now); len(b.sent) > 0; b.sent = b.sent[1:] {
 			f := b.sent[0]
@@ -69,11 +71,11 @@ func firstReading(t *testing.T, value roster.Value, answers [3]answer) (sendings
 
 func TestAPrimarysWaitNoteSparesOnlyThePrimary(t *testing.T) {
 	for _, value := range []roster.Value{ordinary, alarming} {
-		ignored, ignoredWagons := firstReading(t, value, [3]answer{})
-		if forged, _ := firstReading(t, value, [3]answer{forgeWait}); !slices.Equal(forged[0], ignored[0]) {
+		ignored, ignoredWagons := firstReading(t, value, ordinary, [3]answer{})
+		if forged, _ := firstReading(t, value, ordinary, [3]answer{forgeWait}); !slices.Equal(forged[0], ignored[0]) {
 			t.Errorf("with a forged note, value %v goes to the primary at %v, and with none at %v", value, forged[0], ignored[0])
 		}
-		noted, wagons := firstReading(t, value, [3]answer{askToWait})
+		noted, wagons := firstReading(t, value, ordinary, [3]answer{askToWait})
 		if len(noted[0]) != 1 || len(ignored[0]) < 4 {
 			t.Errorf("value %v goes to the primary at %v, and with no note at %v", value, noted[0], ignored[0])
 		}
@@ -95,9 +97,20 @@ func TestHowOftenAnAlarmingReadingGoesToNodesThatGiveNoReceipt(t *testing.T) {
 		"the primary is cut off":  {[3]answer{takeCustody, askToWait, askToWait}, [3]int{1, 1, 0}},
 		"only the primary claims": {[3]answer{askToWait, takeCustody, takeCustody}, [3]int{3, 1, 0}},
 	} {
-		sendings, wagons := firstReading(t, alarming, c.answers)
+		sendings, wagons := firstReading(t, alarming, ordinary, c.answers)
 		if got := [3]int{len(sendings[0]), len(sendings[1]), len(sendings[2])}; got != c.want || len(wagons) == 0 {
 			t.Errorf("%s: it goes to its holders at %v, and takes trains at %v", name, sendings, wagons)
 		}
+	}
+}
+
+func TestInAFloodANotedReadingGoesToOneBackupAndThenByTrain(t *testing.T) {
+	ignored, ignoredWagons := firstReading(t, alarming, alarming, [3]answer{})
+	noted, wagons := firstReading(t, alarming, alarming, [3]answer{askToWait})
+	if len(noted[0]) != 1 || len(noted[1]) != 1 || len(noted[2]) != 0 || noted[1][0] > ignored[1][0] {
+		t.Errorf("it goes to its holders at %v, and with no note at %v", noted, ignored)
+	}
+	if len(wagons) == 0 || wagons[0] > ignoredWagons[0] {
+		t.Errorf("it takes trains at %v, and with no note at %v", wagons, ignoredWagons)
 	}
 }
