@@ -69,3 +69,17 @@ The relays' pace for resends is the limit. At a growth's border a live node stan
 With two dead nodes, the readings of the first five minutes reach only 97 to 98%, and less in a flood, while relays recover from everybody's first tries.
 
 A sensor that drowns takes up to three gathered readings with it. None of them is alarming.
+
+## Sooner, and three at a time
+
+With the end node dead, up to a tenth of its readings were no rows after one to four minutes. Gathering four explains 4 points. The rest was the first two minutes: until sensors gather, relays beside the backup spend their budget twice as fast as it comes, and then refuse packs.
+
+| Readings missing of about 600, in four seeds | |
+|---|---|
+| As it was | 21, 22, 30, 61 |
+| One missed reading is enough, if the neighbours plead too | 20, 24, 26, 38 |
+| Two are | 17, 28, 33, 59 |
+| Packs of three, by themselves | 3, 4, 12, 88 |
+| **The first and the last together** | **2, 6, 8, 10** |
+
+`levee study days dead-end dead-two --for 25m --backhaul cellular --seed 77` then had 99.4 and 96.3% of readings as rows within five minutes, against 98.2 and 95.5%.

@@ -61,9 +61,10 @@
 //
 // # Wait notes
 //
-// A node that will answer late says so, and is not sent that report again. A primary's note cancels only that.
-// After a backup's, the reading goes to the backlog. If the backup takes custody instead, an alarming reading goes to
-// the primary twice more, since the detector needs that to name a primary that drops readings.
+// A node that will answer late says so, and is not sent that report again. In a flood, a primary's note also leaves
+// only one sending to a backup. After a backup's note, the reading goes to the backlog. If the backup takes custody
+// instead, an alarming reading goes to the primary twice more, since the detector needs that to name a primary that
+// drops readings.
 //
 // # Packs
 //

@@ -23,6 +23,16 @@ Only the last wins it back. On three more seeds of the test's own scenario it ga
 
 Two milder rules were tried on seeds 2 to 4, which give 95.2, 96.0 and 91.3%. Putting nothing off under 81% of the budget gave 96.0, 96.6 and 92.5%, with two false silence alarms in place of one. Putting nothing off while the last minute's pace could be kept up gave 95.0, 96.8 and 91.9%, which may be chance. Neither was kept.
 
-**Open.** Never putting anything off was not kept, since it trades ordinary readings that are a period late for false alarms. Late readings are gaps until they come.
+**A later try.** These are means of eight seeds of the test's scenario over 16 minutes, since a shorter run rewards spending what was saved. Each has its silence alarms about living sensors.
+
+| | By the watermark | Alarms |
+|---|--:|--:|
+| As it was | 96.0% | 4 |
+| Nothing is ever put off | 97.2% | 6 |
+| **Lone first sendings are put off after a larger burst, and packs never** | **97.1%** | **2** |
+| … and no backup is tried while receipts pass | 97.0% | 5 |
+| Nothing is put off, no such backup, and no courier for a first plea | 97.6% | 4 |
+
+**Open.** The rule in bold wins back about the point that was lost. The other three points are the budget's: in subregions of 1,000 m the relays need more airtime than they have, and 0.4.0 missed the guard there too. Late readings are gaps until they come.
 
 **Test.** `TestKnownIssueOrdinaryReadingsComeLateInAFloodOnLongUnevenSubregions`.
