@@ -243,7 +243,7 @@ func (n *Node) flush() {
 	batch := n.own.Append(n.Keys.Signer, n.chain, entries)
 	n.payFor(batch)
 	if n.cutOff() {
-		n.outage.batches++
+		n.batchesCutOff++
 	}
 	n.flushes.Take(n.now, 1)
 	f := &flight{batch: batch, entries: n.open, flushedAt: n.now, ticket: n.sync(nil), due: n.now.Add(steady.Lapse)}

@@ -22,8 +22,8 @@ const (
 
 // outage is what the node has logged since it was cut off.
 type outage struct {
-	remembered map[signedlog.Row]bool
-	batches    int
+	remembered    map[signedlog.Row]bool
+	batchesCutOff int
 }
 
 // takeWhileCutOff reports whether a report is worth logging.
@@ -60,7 +60,7 @@ func (n *Node) leaveChain(chain signedlog.Incarnation) (left bool) {
 // endOutage must be called when the node gets a new leader, before that is sent any batch. If the outage has left a backlog, the node
 // passes it without waiting to be told. The batches in flight are behind it too, so their alarming readings are logged again, and go first.
 func (n *Node) endOutage() {
-	backlog := n.outage.batches > catchup.LongRun
+	backlog := n.batchesCutOff > catchup.LongRun
 	if n.outage = (outage{}); !backlog || !n.leaveChain(n.chain) {
 		return
 	}
