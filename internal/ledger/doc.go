@@ -11,6 +11,18 @@
 //   - The ledger can be rebuilt from the logs and segments, in any order, any number of times.
 //   - Tracks and pages are saved in one write, and a page that should exist and does not is damage.
 //
+// # What queries leave for each other
+//
+// Taking in a reading only withdraws what it makes stale. The next query that needs it works it out again.
+//
+//   - excerpts.go: A block's rare rows, and each page's count of the common ones.
+//   - view.go: A subregion's silences.
+//   - recent_series.go and step_rates.go: Each period's sums, and each step's rate.
+//   - ratings.go: The present rates of a subregion's places.
+//   - latest_findings.go: Each sensor's newest reading. Package latest keeps the places that follow from those.
+//
+// None of these has a label. Each query gives its own, after its own probes.
+//
 // # What a query reads of a sealed hour
 //
 // A control process indexes each sealed hour. A query reads the hour's summary, which has its totals and gaps, and

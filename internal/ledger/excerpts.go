@@ -25,8 +25,9 @@ const (
 	blockPeriods = 16
 	// shelvedBlocks cover Recent at the usual period.
 	shelvedBlocks = 12
-	// shelfPlaces is how many ranges of bands a block can have excerpts for, for each kind.
-	shelfPlaces = 16
+	// A block has so many places for excerpts of each kind. Ranges of bands share most of them.
+	// All values, which consoles ask about all the time, have one of their own, and so have a series' sums.
+	bandPlaces, allValuesPlace, sumsPlace, shelfPlaces = 16, 16, 17, 18
 
 	// A query of fewer periods is cheap anyway, and makes no excerpt.
 	fewestPeriods = 3
@@ -43,8 +44,7 @@ type shelf struct {
 	mu sync.Mutex
 	// filled is set if any place may be.
 	filled bool
-	// The last places are for each kind's sums.
-	places [roster.Kinds * (shelfPlaces + 1)]atomic.Pointer[blockExcerpt]
+	places [roster.Kinds * shelfPlaces]atomic.Pointer[blockExcerpt]
 }
 
 // blockExcerpt is what a query needs of one kind in the periods of a block.
@@ -102,7 +102,11 @@ func (l *Ledger) shelfOf(s int, period roster.Period) *shelf {
 func (l *Ledger) bandsOf(q *query.Query) (_ roster.Range, place int) {
 	scale := &l.plan.Scales[q.Kind]
 	low, high := scale.Band(q.Values.Min), scale.Band(q.Values.Max)
-	return roster.Range{Min: scale.Range(low).Min, Max: scale.Range(high).Max}, int(q.Kind)*shelfPlaces + (int(low)+int(high))%shelfPlaces
+	values, place := roster.Range{Min: scale.Range(low).Min, Max: scale.Range(high).Max}, (int(low)+int(high))%bandPlaces
+	if values == roster.AllValues {
+		place = allValuesPlace
+	}
+	return values, int(q.Kind)*shelfPlaces + place
 }
 
 // dropExcerpts withdraws those of a page that is about to change. The caller holds the write lock.
@@ -180,7 +184,7 @@ func (t *partBuilder) shelves() *shelving {
 	}
 	sh.usable, sh.newest = true, max(0, plan.PeriodAt(t.Watermark))/blockPeriods+1
 	if sh.values, sh.place = t.ledger.bandsOf(&t.Query); sh.summed {
-		sh.values, sh.place = noValues, int(roster.Kinds)*shelfPlaces+int(t.Kind)
+		sh.values, sh.place = noValues, int(t.Kind)*shelfPlaces+sumsPlace
 	}
 	return sh
 }
