@@ -44,6 +44,7 @@ func (s *Server) keepableReadings(c *call, params url.Values, format string, che
 	if err := c.permit.Work(c.Context()); err != nil {
 		return err
 	}
+	c.gzip.expectText()
 	return c.writePieces(s.announce(c, &q, a), format, func(buf []byte, flush export.Flush) ([]byte, error) {
 		last, err := export.JSON(buf, a, flush)
 		return fmt.Appendf(bytes.TrimSuffix(last, []byte("}\n")), `,"keepable":%s}`+"\n", keepable), err
