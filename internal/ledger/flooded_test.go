@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"bytes"
+	"compress/gzip"
+	"io"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -56,6 +58,17 @@ func (u upheaval) change() {
 	}
 }
 
+func gunzip(t *testing.T, packed []byte) (text []byte) {
+	r, err := gzip.NewReader(bytes.NewReader(packed))
+	if err == nil {
+		text, err = io.ReadAll(r)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return text
+}
+
 // The reference reads every page by itself, and spells each row in full. The ledger changes again before the other answer is written.
 func TestAFloodedAnswerHasTheBytesOfANaiveOne(t *testing.T) {
 	const subregions, periods = 2, 170
@@ -64,7 +77,8 @@ func TestAFloodedAnswerHasTheBytesOfANaiveOne(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 2))
 		l := filled(t, r, subregions, 60, periods, 0.01)
 		u, end := upheaval{l, r, periods}, l.plan.PeriodStart(periods)
-		for step := range 250 {
+		blocks, pieces := new(export.Blocks), bytes.Buffer{}
+		for step := range 200 {
 			u.change()
 			q := query.Query{Subregions: api.Span(0, subregions-1), Kind: roster.Kind(r.IntN(2)), Watermark: end.Add(-time.Duration(r.IntN(40_000)) * time.Millisecond),
 				Values: roster.Range{Min: []roster.Value{1, 1, 401, roster.Value(r.IntN(800))}[r.IntN(4)], Max: []roster.Value{roster.MaxValue, 805}[r.IntN(2)]}}
@@ -98,6 +112,13 @@ func TestAFloodedAnswerHasTheBytesOfANaiveOne(t *testing.T) {
 			u.change()
 			if got, err := format.Append(nil, a, shared, nil); err != nil || !bytes.Equal(got, want) {
 				t.Fatalf("seed %d, step %d: %d rows in %d bytes of %s (%v), not %d in %d, for %+v", seed, step, shared.Len(), len(got), name, err, len(naive.Readings), len(want), q)
+			}
+			for range 2 * int(flag(format.Text)) { // the second time keeps the blocks
+				packed, err := format.AppendGzip(nil, a, shared, blocks, export.FlushTo(&pieces))
+				if got := gunzip(t, append(pieces.Bytes(), packed...)); err != nil || !bytes.Equal(got, want) {
+					t.Fatalf("seed %d, step %d: %d bytes of compressed %s (%v), not %d, for %+v", seed, step, len(got), name, err, len(want), q)
+				}
+				pieces.Reset()
 			}
 			_, place := l.bandsOf(&q)
 			if e := l.shelfOf(0, periods-20).places[place].Load(); e != nil && e.dense {

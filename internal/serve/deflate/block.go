@@ -6,9 +6,6 @@ import (
 	"sync"
 )
 
-// End is the last block of a stream, which is empty.
-const End = "\x03\x00"
-
 const (
 	// mostHeaderBytes has room for a header, or for the end of a block.
 	mostHeaderBytes = 192

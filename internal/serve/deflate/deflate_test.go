@@ -3,62 +3,31 @@ package deflate
 import (
 	"bytes"
 	"compress/flate"
+	"compress/gzip"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	general "github.com/klauspost/compress/flate"
-
-	"example.com/levee/api"
-	"example.com/levee/internal/serve/export"
 )
 
-var compressors = map[string]func(buf, input []byte) []byte{"json": AppendText, "csv": AppendText, "arrow": AppendColumns}
+// rows is text of the kind that is expected.
+var rows = func() (text []byte) {
+	for i := range 20_000 {
+		text = fmt.Appendf(text, `{"sensor":%d,"value":%.1f},`, i*i%997, float64(i%251)/10)
+	}
+	return text
+}()
 
-func inflate(tb testing.TB, blocks []byte) []byte {
+// Inflate unpacks blocks with the standard library.
+func Inflate(tb testing.TB, blocks []byte) []byte {
 	tb.Helper()
-	text, err := io.ReadAll(flate.NewReader(bytes.NewReader(append(blocks, End...))))
+	text, err := io.ReadAll(flate.NewReader(bytes.NewReader(append(blocks, 3, 0))))
 	if err != nil {
 		tb.Fatal(err)
 	}
 	return text
-}
-
-// flood returns the example answer in a flood.
-func flood(tb testing.TB, format string) []byte {
-	r, a := rand.New(rand.NewPCG(1, 2)), &api.Answer{Label: api.Complete}
-	for s := 40; s < 56; s++ {
-		a.Subregions = append(a.Subregions, api.Part{Subregion: s, Label: api.Complete})
-		sensors := r.Perm(100)
-		for i := range 1900 {
-			member := sensors[i%100]
-			a.Readings = append(a.Readings, api.Reading{Sensor: 200*s + 2*member + 1, Subregion: s, Time: api.Time(1799064000000 + 300*i + member),
-				Value: float64(801+r.IntN(1+r.IntN(250))) / 10, KM: float64(500*s+5*member+2*r.IntN(2)) / 1000})
-		}
-	}
-	text, err := export.Formats[format](nil, a, nil)
-	if err != nil {
-		tb.Fatal(err)
-	}
-	return text
-}
-
-func inPieces(buf, text []byte, compress func(buf, input []byte) []byte) []byte {
-	for piece := range slices.Chunk(text, export.Piece) {
-		buf = compress(buf, piece)
-	}
-	return buf
-}
-
-func TestAFloodShrinks(t *testing.T) {
-	for format, times := range map[string]int{"json": 6, "csv": 5, "arrow": 3} {
-		text := flood(t, format)
-		blocks := inPieces(nil, text, compressors[format])
-		if times*len(blocks) > len(text) || !bytes.Equal(inflate(t, blocks), text) {
-			t.Errorf("%s: %d bytes became %d, or came back changed", format, len(text), len(blocks))
-		}
-	}
 }
 
 // The inputs have copies of every length and distance, numbers of every length, and every byte. Their blocks are joined, in used memory.
@@ -83,47 +52,51 @@ func TestAnyInputComesBackWhole(t *testing.T) {
 					}
 				}
 			}
-			blocks, all = compressors[[]string{"json", "arrow"}[r.IntN(2)]](blocks, slices.Clip(input)), append(all, input...)
+			blocks, all = []Func{AppendText, AppendColumns}[r.IntN(2)](blocks, slices.Clip(input)), append(all, input...)
 		}
-		if !bytes.Equal(inflate(t, blocks), all) {
+		if !bytes.Equal(Inflate(t, blocks), all) {
 			t.Fatalf("%d bytes came back changed", len(all))
 		}
 	}
 }
 
+func TestSegmentsJoinToOneStreamWithoutBeingUnpacked(t *testing.T) {
+	r, text := rand.New(rand.NewPCG(1, 2)), rows
+	for round := range 30 {
+		var stream Stream
+		var got, want []byte
+		for range round % 6 {
+			first := r.IntN(len(text))
+			some := text[first:min(len(text), first+r.IntN(1<<r.IntN(19)))]
+			if want = append(want, some...); r.IntN(3) == 0 {
+				got = stream.Append(got, some, AppendText)
+			} else {
+				got = stream.AppendSegment(got, SegmentOf(nil, some, AppendText))
+			}
+		}
+		unpacked, err := gzip.NewReader(bytes.NewReader(stream.End(got)))
+		if err == nil {
+			got, err = io.ReadAll(unpacked)
+		}
+		if err != nil || !bytes.Equal(got, want) {
+			t.Fatalf("%d bytes came back as %d: %v", len(want), len(got), err)
+		}
+	}
+	zeros := make([]byte, 1<<24+1<<16+259)
+	if first := crc32.ChecksumIEEE(text); movedPast(first, uint32(len(zeros)))^crc32.ChecksumIEEE(zeros) != crc32.Update(first, crc32.IEEETable, zeros) {
+		t.Error("the checksum after a long segment is wrong")
+	}
+}
+
 func FuzzRoundTrip(f *testing.F) {
-	f.Add(flood(f, "json")[:4000], uint8(1))
+	f.Add(rows[:4000], uint8(1))
 	f.Add([]byte{0xfe, 0xff}, uint8(255))
 	f.Fuzz(func(t *testing.T, input []byte, repeats uint8) {
 		input = bytes.Repeat(input, 1+int(repeats))
-		for _, compress := range []func(buf, input []byte) []byte{AppendText, AppendColumns} {
-			if !bytes.Equal(inflate(t, compress(nil, input)), input) {
+		for _, compress := range []Func{AppendText, AppendColumns} {
+			if !bytes.Equal(Inflate(t, compress(nil, input)), input) {
 				t.Fatal("it came back changed")
 			}
 		}
 	})
-}
-
-// BenchmarkFlood sets this package beside a general compressor at its quickest.
-func BenchmarkFlood(b *testing.B) {
-	w, _ := general.NewWriter(nil, general.BestSpeed)
-	library := func(buf, input []byte) []byte {
-		out := bytes.NewBuffer(buf)
-		w.Reset(out)
-		_, _ = w.Write(input)
-		_ = w.Flush()
-		return out.Bytes()
-	}
-	for format, own := range compressors {
-		text := flood(b, format)
-		for name, compress := range map[string]func(buf, input []byte) []byte{"own": own, "library": library} {
-			b.Run(format+"/"+name, func(b *testing.B) {
-				var blocks []byte
-				for b.Loop() {
-					blocks = inPieces(blocks[:0], text, compress)
-				}
-				b.ReportMetric(float64(len(text))/float64(len(blocks)), "times")
-			})
-		}
-	}
 }

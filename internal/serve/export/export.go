@@ -34,14 +34,16 @@ type SharingFormat struct {
 	write func(*pieces, *api.Answer) ([]byte, error)
 	// TakesSilences says that the list may have some of the gaps too.
 	TakesSilences bool
+	// Text says that it is text, and has a line or an object for each row.
+	Text bool
 	// rowBytes is rather more than a usual row takes.
 	rowBytes int
 }
 
 // SharingFormats has one for each of Formats.
 var SharingFormats = map[string]SharingFormat{
-	"json":  {write: writeJSON, TakesSilences: true, rowBytes: 100},
-	"csv":   {write: writeCSV, rowBytes: 100},
+	"json":  {write: writeJSON, TakesSilences: true, Text: true, rowBytes: 100},
+	"csv":   {write: writeCSV, Text: true, rowBytes: 100},
 	"arrow": {write: writeArrow, rowBytes: 40},
 }
 
@@ -84,6 +86,8 @@ type pieces struct {
 	objects
 	// shared is the rows that follow the answer's own.
 	shared *excerpt.List
+	// zipper is set if flush compresses the pieces.
+	zipper *zipper
 }
 
 // pass flushes the piece if it is full, and reports whether to go on.

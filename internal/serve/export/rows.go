@@ -70,12 +70,20 @@ const rowsAtOnce = 64
 
 // addRun adds some rows in the given words. If their places have no short texts, it calls inFull for each row instead.
 func (p *pieces) addRun(run excerpt.Run, w *rowWords, inFull func([]byte, api.Reading) []byte) {
-	places := run.Texts(appendNumber)
-	for rows := run.Rows; len(rows) > 0 && p.pass(); {
-		if places == nil {
-			p.buf, rows = inFull(p.buf, run.Reading(rows[0])), rows[1:]
-			continue
+	switch places := run.Texts(appendNumber); {
+	case places == nil:
+		for i := 0; i < len(run.Rows) && p.pass(); i++ {
+			p.buf = inFull(p.buf, run.Reading(run.Rows[i]))
 		}
+	case p.zipper != nil:
+		p.addSharing(run.Rows, w, places)
+	default:
+		p.addRows(run.Rows, w, places)
+	}
+}
+
+func (p *pieces) addRows(rows []excerpt.Row, w *rowWords, places *[256]excerpt.KMText) {
+	for len(rows) > 0 && p.pass() {
 		var written int
 		p.buf, written = w.appendHour(p.buf, rows[:min(len(rows), rowsAtOnce)], places)
 		rows = rows[written:]

@@ -2,8 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"encoding/binary"
-	"hash/crc32"
 	"runtime"
 	"strconv"
 	"strings"
@@ -16,10 +14,11 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/serve/deflate"
+	"example.com/levee/internal/serve/export"
 )
 
-// A large answer or series is always compressed for a client that asks, since package deflate does that in about the time that
-// sending it plain would take. For anything else compressing costs several times as much as making it, and browsers and most
+// A large answer or series is always compressed for a client that asks, since that costs at most about twice as much
+// as sending it plain. For anything else compressing costs several times as much as making it, and browsers and most
 // libraries ask by default. So that gets only a share of the time, and clients on a LAN cannot use up that of distant ones.
 const (
 	// leastCompressed is a few packets.
@@ -52,21 +51,19 @@ func (t *timeShare) spend(now time.Time, cover time.Duration) {
 	t.paidAt = now.Add(min(max(t.paidAt.Sub(now), -savedUp)+cover, savedUp))
 }
 
-// compression has the shares of near and distant clients.
-type compression struct{ near, distant timeShare }
-
-// deflater appends whole blocks of RFC 1951, which end on a byte.
-type deflater func(buf, text []byte) []byte
+// compression has the shares of near and distant clients, and the rows that large answers share.
+type compression struct {
+	near, distant timeShare
+	blocks        export.Blocks
+}
 
 // compressor compresses one response.
 type compressor struct {
 	share *timeShare
 	oneIn int
 	// pieces is set for a response of unknown length. It keeps nothing between two of them, so a slow reader holds no more memory than before.
-	pieces deflater
-	// checksum and length are of the text so far. begun is set once the gzip header has been written.
-	checksum, length uint32
-	begun            bool
+	pieces deflate.Func
+	stream deflate.Stream
 }
 
 // compressorFor returns nil unless the client asks for gzip.
@@ -145,27 +142,14 @@ func (z *compressor) expectAnswer(format string, a *api.Answer, rows int) {
 	}
 }
 
-// gzipHeader is that of RFC 1952, with no name and no date.
-const gzipHeader = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
-
-func (z *compressor) appendHeader(buf []byte) []byte {
-	if z.begun {
-		return buf
-	}
-	z.begun = true
-	return append(buf, gzipHeader...)
-}
-
 func (z *compressor) appendPiece(buf, text []byte) []byte {
-	z.checksum, z.length = crc32.Update(z.checksum, crc32.IEEETable, text), z.length+uint32(len(text))
-	return z.pieces(z.appendHeader(buf), text)
+	return z.stream.Append(buf, text, z.pieces)
 }
 
-// end returns the checksum and length that show the pieces to be whole.
+// end returns what shows the pieces to be whole.
 func (z *compressor) end() []byte {
 	z.pieces = nil
-	buf := append(z.appendHeader(nil), deflate.End...)
-	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buf, z.checksum), z.length)
+	return z.stream.End(nil)
 }
 
 func (z *compressor) inPieces() bool { return z != nil && z.pieces != nil }

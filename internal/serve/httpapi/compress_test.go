@@ -27,14 +27,14 @@ func TestAnswersAreCompressedForAClientThatAsks(t *testing.T) {
 		defer resp.Body.Close()
 		return head{resp.Status, resp.StatusCode, resp.Header, resp.ContentLength}, must(io.ReadAll(resp.Body))
 	}
-	for last, inPieces := range map[int]bool{0: false, 7: true} {
+	for last, wide := range map[int]bool{0: false, 7: true} {
 		q := api.Query{Kind: "moisture", Subregions: api.Span(0, last), From: start.Stamp(), To: start.Add(14 * time.Minute).Stamp()}
 		path := "/v1/readings?" + q.Values().Encode()
 		resp, body := get(path, "br, GZIP; q=0.5", -time.Hour)
 		text := must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(body)))))
 		var a api.Answer
 		if err := client.Decode(text, &a); err != nil || len(a.Readings) != len(w.produced(q)) || 4*len(body) > len(text) ||
-			resp.Header.Get("Content-Encoding") != "gzip" || resp.ContentLength < 0 != inPieces {
+			resp.Header.Get("Content-Encoding") != "gzip" || resp.ContentLength != int64(len(body)) {
 			t.Errorf("%d rows in %d bytes of %d: %v, %v", len(a.Readings), len(body), len(text), resp.Header, err)
 		}
 		for _, accepts := range []string{"identity", "gzip;q=0"} {
@@ -44,13 +44,13 @@ func TestAnswersAreCompressedForAClientThatAsks(t *testing.T) {
 		}
 		// Once the share is spent, only a large answer is compressed.
 		for _, format := range []string{"json", "csv", "arrow"} {
-			_, plain := get(path+"&format="+format, "identity", 0)
+			plainHead, plain := get(path+"&format="+format, "identity", 0)
 			resp, body := get(path+"&format="+format, "gzip", 100*time.Hour)
 			compressed := resp.Header.Get("Content-Encoding") == "gzip"
 			if compressed {
 				body = must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(body)))))
 			}
-			if large := len(plain) > mostWhole; compressed != large || len(body) != len(plain) || format == "json" && large != inPieces {
+			if large := len(plain) > mostWhole; compressed != large || plainHead.ContentLength < 0 != large || len(body) != len(plain) || format == "json" && large != wide {
 				t.Errorf("%d bytes of %s, where the plain answer has %d: %v", len(body), format, len(plain), resp.Header)
 			}
 		}

@@ -111,6 +111,7 @@ func (s *Server) refuse(c *call, err error) {
 	s.Log.Debug("request refused", "path", c.URL.Path, "from", c.RemoteAddr, "status", p.Status, "detail", p.Detail)
 	c.header().Del(api.LabelHeader)
 	c.header().Del(api.WatermarkHeader)
+	c.header().Del("Content-Encoding")
 	if p.Status == http.StatusUnauthorized {
 		c.header().Set("WWW-Authenticate", "Bearer")
 	}

@@ -151,14 +151,25 @@ func (s *Server) readings(c *call) error {
 		shared.MoveAllTo(a)
 		return s.writeOnCores(c, status, format, a)
 	}
-	return c.writeAnswer(status, format, a, shared)
+	return s.writeAnswer(c, status, format, a, shared)
 }
 
 // writeAnswer gives a length to a short answer, and sends a longer one in chunks.
-func (c *call) writeAnswer(status int, format string, a *api.Answer, shared *excerpt.List) error {
+func (s *Server) writeAnswer(c *call, status int, format string, a *api.Answer, shared *excerpt.List) error {
 	sharing := export.SharingFormats[format]
-	size := sharing.Size(a, shared)
-	if size > mostWhole {
+	switch size := sharing.Size(a, shared); {
+	case size <= mostWhole:
+		return c.writeShortAnswer(size, status, format, a, shared)
+	case c.gzip != nil && sharing.Text:
+		if err := hold(c, footprint(a)+shared.Bytes()+export.GzipBytes); err != nil {
+			return err
+		}
+		c.gzip = nil // the pieces come compressed
+		return c.writePieces(status, format, func(buf []byte, flush export.Flush) ([]byte, error) {
+			c.markCompressed()
+			return sharing.AppendGzip(buf, a, shared, &s.compression.blocks, flush)
+		})
+	default:
 		room := min(bufferSize(size/2), mostPieceRoom)
 		if err := hold(c, footprint(a)+shared.Bytes()+int64(room)); err != nil {
 			return err
@@ -166,12 +177,16 @@ func (c *call) writeAnswer(status int, format string, a *api.Answer, shared *exc
 		c.gzip.expectAnswer(format, a, len(a.Readings)+shared.Len())
 		return c.writePiecesIn(room, status, format, func(buf []byte, flush export.Flush) ([]byte, error) { return sharing.Append(buf, a, shared, flush) })
 	}
+}
+
+// writeShortAnswer is for one of about so many bytes.
+func (c *call) writeShortAnswer(size, status int, format string, a *api.Answer, shared *excerpt.List) error {
 	if err := c.permit.Hold(footprint(a) + int64(bufferSize(size))); err != nil {
 		return err
 	}
 	buf := takeBuffer(size)
 	defer returnBuffer(buf)
-	text, err := sharing.Append(*buf, a, shared, nil)
+	text, err := export.SharingFormats[format].Append(*buf, a, shared, nil)
 	if err != nil {
 		return err
 	}
