@@ -17,9 +17,15 @@ const FormContentType = "application/x-www-form-urlencoded"
 // touch. Its text is as in "8101,8200-8210".
 type SensorSet [][2]int
 
-// ParseSensors returns the sensors that the text names.
+// ParseSensors returns the sensors that the text names. It may be a file's, with lines in the place of commas or besides them.
 func ParseSensors(text string) (SensorSet, error) {
-	return parseRanges(text, 24, "sensor", "8101,8200-8210")
+	var lines []string
+	for line := range strings.Lines(strings.TrimPrefix(text, "\ufeff")) {
+		if line = strings.TrimSpace(line); line != "" {
+			lines = append(lines, line)
+		}
+	}
+	return parseRanges(strings.NewReplacer(",\n", ",", "\n", ",").Replace(strings.Join(lines, "\n")), 24, "sensor", "8101,8200-8210")
 }
 
 // parseRanges reads numbers of so many bits and ranges of them, and merges the
@@ -35,7 +41,7 @@ func parseRanges(text string, bits int, noun, example string) ([][2]int, error) 
 		last, err2 := strconv.ParseUint(strings.TrimSpace(to), 10, bits)
 		switch {
 		case errors.Join(err1, err2) != nil:
-			return nil, fmt.Errorf("%q is not a %s or a range of them: use the form %s", item, noun, example)
+			return nil, fmt.Errorf("%.80q is not a %s or a range of them: use the form %s", item, noun, example)
 		case first > last:
 			return nil, fmt.Errorf("the range %s runs backwards: write %d-%d", item, last, first)
 		}

@@ -96,7 +96,7 @@ func ParseQuery(v url.Values) (Query, error) {
 			return Query{}, fmt.Errorf("%s is given %d times: give it once", name, len(v[name]))
 		}
 		if err := q.set(name, v[name][0]); err != nil {
-			return Query{}, fmt.Errorf("%s=%s: %w", name, v[name][0], err)
+			return Query{}, fmt.Errorf("%s=%.200s: %w", name, v[name][0], err)
 		}
 	}
 	switch last, from, to := v.Has("last"), v.Has("from"), v.Has("to"); {

@@ -95,3 +95,14 @@ func FuzzQuery(f *testing.F) {
 		}
 	})
 }
+
+func TestAListOfSensorsMayBeAFile(t *testing.T) {
+	for _, text := range []string{"3\n5-6\n9\n", "\ufeff3\r\n5-6\r\n\r\n9\r\n", "3,\n5, 6,\n9"} {
+		if set, err := api.ParseSensors(text); err != nil || set.String() != "3,5-6,9" {
+			t.Errorf("%q is read as %v: %v", text, set, err)
+		}
+	}
+	if _, err := api.ParseSensors("\n"); err == nil {
+		t.Error("an empty file passes for a list")
+	}
+}
