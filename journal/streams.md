@@ -97,7 +97,7 @@ The ledger's news now carries the row, so a late one costs no reading of an old 
 
 ## Labels from a starved process
 
-The checker found labels that came 2.2 to 2.7 s after their `asked`, from control processes that were short of CPU. That is **open**, and was not reproduced.
+The checker found labels that came 2.2 to 2.7 s after their `asked`, from control processes that were short of CPU. It was not reproduced, and [has been bounded since](stream-cursors.md#a-label-that-was-28-s-old).
 A plain HTTP reader followed a process under `levee fault slow control 0 --cpu`, with 18 subregions, on a busy machine. Each figure is the worst of one run of about 30 s, in s.
 
 | Share of a core | A label's age | Between labels | Between labels or keep-alives |
