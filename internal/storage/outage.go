@@ -65,8 +65,8 @@ func (n *Node) endOutage() {
 		return
 	}
 	n.name(n.flights)
-	behind := n.flights
-	n.flights = nil
+	behind, newest := n.flights, n.open
+	n.flights, n.open, n.openBytes = nil, nil, 0
 	for _, f := range behind {
 		for i, e := range f.entries {
 			if e.abandoned = !e.resendsQuickly() || !e.Alarming(n.Plan); !e.abandoned {
@@ -74,6 +74,10 @@ func (n *Node) endOutage() {
 				n.enqueue(e)
 			}
 		}
+	}
+	// A log keeps the order of hearing, which the detector relies on.
+	for _, e := range newest {
+		n.enqueue(e)
 	}
 	n.flush()
 }
