@@ -33,7 +33,8 @@ func TestSimAndCampaignCommandLines(t *testing.T) {
 
 func TestASurgeIsPlayedAndAMissedGuardCanFailIt(t *testing.T) {
 	const surge = "sim surge --subregions 4 --set layout=small --set onset=0s --set filling=0s --for 45s --set attackers=[]"
-	const lossy = surge + " --set report_loss=0.9"
+	// At this loss a node at times really hears no sensor, which the checker would blame on a slow control process.
+	const lossy = surge + " --set report_loss=0.9 --set slowed=0"
 	for line, want := range map[string]struct {
 		status int
 		says   string

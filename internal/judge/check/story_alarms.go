@@ -42,7 +42,7 @@ func floodsOf(t *Told) (all []Flood) {
 }
 
 func (c *chronicle) observe(o *loadgen.Observation) {
-	h, at, d := c.history, o.At.Stamp(), dangers{rules: o.Rules}
+	h, at, d := c.history, o.At.Stamp(), dangers{rules: o.Rules, placed: map[int][]*api.Rule{}}
 	now := c.since(at)
 	for i := range c.floods {
 		f := &c.floods[i]
