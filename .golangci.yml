@@ -12,7 +12,7 @@ linters:
         # internal/layers_test.go holds the order of the folders.
         # What a control process and the offline verifier share.
         verifier-needs-no-control-center:
-          files: ["**/internal/ledger/**", "**/internal/serve/export/**", "**/internal/alarm/*.go", "**/internal/alarm/danger/**", "!$test"]
+          files: ["**/internal/ledger/**", "**/internal/serve/{export,proof}/**", "**/internal/alarm/*.go", "**/internal/alarm/danger/**", "!$test"]
           deny:
             - {pkg: example.com/levee/internal/shard, desc: the verifier runs without a control center}
             - {pkg: example.com/levee/internal/serve/httpapi, desc: the verifier runs without a control center}

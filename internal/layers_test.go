@@ -17,12 +17,6 @@ var layers = []string{
 	"ops", "world", "judge", "run", "lab", "cli",
 }
 
-// upward lists the imports that still run against that order. The list may only shrink.
-var upward = map[string][]string{
-	"ledger/kept":  {"alarm"},
-	"ledger/proof": {"serve/export"},
-}
-
 func layerOf(path string) int {
 	folder, _, _ := strings.Cut(path, "/")
 	return slices.Index(layers, folder)
@@ -41,14 +35,10 @@ func TestAFolderImportsOnlyThoseBelowIt(t *testing.T) {
 			return fs.SkipDir
 		}
 		pkg, _ := everyPlatform.ImportDir(dir, 0) // a folder without Go files has no imports, and the compiler reports the rest
-		var above []string
 		for _, imported := range pkg.Imports {
 			if path, own := strings.CutPrefix(imported, module); own && layerOf(path) > layerOf(dir) {
-				above = append(above, path)
+				t.Errorf("%s imports %s, which is above it", dir, path)
 			}
-		}
-		if !slices.Equal(above, upward[dir]) {
-			t.Errorf("%s imports %v from above it, and its listed exceptions are %v", dir, above, upward[dir])
 		}
 		return nil
 	})

@@ -15,8 +15,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/serve/proof"
 )
 
 // keptAnswers describes the answers of some actions, by id.

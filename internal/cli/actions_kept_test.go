@@ -12,9 +12,9 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/kept"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/serve/proof"
 )
 
 func TestSavedAnswersVerifyAndWhatIsLackingIsSaid(t *testing.T) {

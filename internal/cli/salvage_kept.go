@@ -8,11 +8,11 @@ import (
 	"path/filepath"
 
 	"example.com/levee/internal/ledger/kept"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/serve/proof"
 )
 
 // salvageKept writes a store's kept answers into dir, as 'levee actions --save' would, and adds their ids to written.

@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/serve/proof"
 )
 
 func verifyCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 
 	"example.com/levee/internal/ledger/kept"
-	"example.com/levee/internal/ledger/proof"
+	"example.com/levee/internal/serve/proof"
 )
 
 // verifyKept also refuses a file that has been given the name of another action's.

@@ -9,12 +9,12 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/ledger/availability"
-	"example.com/levee/internal/ledger/proof/oldrules"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/proof/oldrules"
 )
 
 // account is a ledger of subregions 2 and 3 of nine, ten periods old.

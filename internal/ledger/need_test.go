@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"example.com/levee/internal/ledger"
-	"example.com/levee/internal/ledger/proof/oldrules"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/serve/proof/oldrules"
 )
 
 var authority = keys.Authority{}

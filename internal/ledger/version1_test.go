@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"example.com/levee/internal/ledger"
-	"example.com/levee/internal/ledger/proof/oldrules"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/proof/oldrules"
 )
 
 func TestSeveralOrdersUnderTheRulesOfVersion1(t *testing.T) {

@@ -20,7 +20,7 @@ const noon api.Time = 1_800_000_000_000
 func orderAt(at api.Time) Order {
 	a := api.Action{At: at, What: api.VerbAck, Subject: "danger-1-1", By: "dana", Comment: "patrol sent", RequestID: "ZK3V7Q2M5XW4HT6RJ2N7BDLFPA"}
 	a.Kept = IDOf(a)
-	return Order{Action: a, Query: Until(api.Query{Kind: "pressure", Above: new(80.0), Subregions: []int{1}}, at).Values().Encode()}
+	return Order{Action: a, Query: (&api.Query{Kind: "pressure", Above: new(80.0), Subregions: []int{1}, From: at - 600_000, To: at}).Values().Encode()}
 }
 
 // flood is ten minutes of 100 sensors a subregion.

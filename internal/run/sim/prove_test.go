@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/serve/proof"
 	"example.com/levee/internal/shard/control"
 	"example.com/levee/internal/shard/view"
 )

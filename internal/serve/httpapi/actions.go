@@ -12,9 +12,9 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/alarm/oplog"
-	"example.com/levee/internal/ledger/kept"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/keeper"
 	"example.com/levee/internal/shard/office"
 )
 
@@ -287,7 +287,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 				return err
 			}
 		}
-		s.keep(&action, s.shardsWithin(0, recordedIn(members)), kept.About(s.Plan, members, action.At), nil)
+		s.keep(&action, s.shardsWithin(0, recordedIn(members)), keeper.About(s.Plan, members, action.At), nil)
 		outcome, err := recordEach(members, func(e alarm.Episode) (recorded, error) {
 			return shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.peers.patience+confirmPatience, alarmAction{e.ToAnswer(), action, c.by})
 		})

@@ -7,7 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/kept"
-	"example.com/levee/internal/ledger/proof"
+	"example.com/levee/internal/serve/proof"
 )
 
 // describeKept says what there is under some ids.

@@ -12,8 +12,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/kept"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/proof"
 )
 
 const unknownKept = "20270104T100000.000Z-000000000000"

@@ -13,6 +13,7 @@ import (
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/keeper"
 )
 
 type noteAction struct {
@@ -76,7 +77,7 @@ func (s *Server) note(c *call) error {
 	case note.Keep != "":
 		q, err := api.ParseCondition(note.Keep)
 		q.Subregions = subregions
-		if q = kept.Until(q, action.At); err == nil {
+		if q = keeper.Until(q, action.At); err == nil {
 			_, err = query.Resolve(s.Plan, q, taken, taken)
 		}
 		if err != nil {

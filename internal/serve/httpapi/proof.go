@@ -7,8 +7,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/serve/proof"
 	"example.com/levee/internal/shard/control"
 	"example.com/levee/internal/shard/prove"
 	"example.com/levee/internal/shard/view"

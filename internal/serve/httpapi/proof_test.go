@@ -7,12 +7,12 @@ import (
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/serve/proof"
 )
 
 var publicKey = authority.Public(roster.Span{}).Authority

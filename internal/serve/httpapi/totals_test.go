@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/proof"
 )
 
 func TestTotalsCountEachSlotOnceWhileAShardIsCutOff(t *testing.T) {

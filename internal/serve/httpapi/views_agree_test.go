@@ -14,8 +14,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/serve/export/manifest"
+	"example.com/levee/internal/serve/proof"
 )
 
 var stormSeeds = flag.Uint64("storm-seeds", 3, "how many seeds TestEveryViewAgreesWithThePlainQuery plays")

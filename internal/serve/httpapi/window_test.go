@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/ledger/proof"
+	"example.com/levee/internal/serve/proof"
 )
 
 func TestAWindowBeforeTheNetworkBegan(t *testing.T) {

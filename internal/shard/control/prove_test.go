@@ -7,7 +7,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
@@ -16,6 +15,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/serve/proof"
 )
 
 // proven answers a query about subregion 2 with its evidence, and has that verified.

@@ -10,8 +10,8 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/proof"
 	"example.com/levee/internal/world/past"
 )
 

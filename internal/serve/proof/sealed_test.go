@@ -10,7 +10,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
@@ -18,6 +17,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/serve/proof"
 )
 
 // expect verifies the story in full. An empty reason wants it to hold.

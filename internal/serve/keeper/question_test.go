@@ -1,4 +1,4 @@
-package kept
+package keeper
 
 import (
 	"cmp"
@@ -10,6 +10,8 @@ import (
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/proto/roster"
 )
+
+const noon api.Time = 1_800_000_000_000
 
 func TestTheQuestionCoversWhatRaisedTheAlarm(t *testing.T) {
 	now := roster.TimeOf(noon.UTC())

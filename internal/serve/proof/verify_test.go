@@ -13,7 +13,6 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/ledger/availability"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/codec"
@@ -21,6 +20,7 @@ import (
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/serve/proof"
 )
 
 var signer = keys.Authority{Secret: keys.Secret{9}}

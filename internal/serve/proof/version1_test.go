@@ -10,10 +10,10 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/proof"
 )
 
 func stored(t testing.TB, name string) []byte {

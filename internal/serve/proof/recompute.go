@@ -9,12 +9,12 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger"
-	"example.com/levee/internal/ledger/proof/oldrules"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
+	"example.com/levee/internal/serve/proof/oldrules"
 )
 
 // recompute enters the evidence in an empty ledger and asks it the same

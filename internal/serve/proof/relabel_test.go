@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/proof"
 )
 
 func TestAProofOfVersion2CannotPassForAnother(t *testing.T) {

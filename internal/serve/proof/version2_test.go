@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/ledger/proof"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/proof"
 )
 
 func TestVersion2StillVerifies(t *testing.T) {

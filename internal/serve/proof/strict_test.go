@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/levee/internal/ledger/proof"
+	"example.com/levee/internal/serve/proof"
 )
 
 func TestTextThatDecodingWouldPassOverIsRefused(t *testing.T) {
