@@ -47,6 +47,8 @@ func newMetrics(s *Server) *metrics {
 		add.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
 	gauge("levee_nodes_led", "Storage nodes that this process deals with by its own links, and not through a peer.", s.Node.Led)
+	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_ledger_behind_seconds", Help: "How long the oldest new batch or reply has waited to be entered. Answers are late by as much."},
+		func() float64 { return s.Node.Unentered(s.Now()).Seconds() })
 	gauge("levee_subregions", "Subregions of the whole levee, in every shard.", s.Plan.Subregions)
 	gauge("levee_controls_out", "Control processes that this one finds down or not ready, whether or not their alarms are cleared.", func() int {
 		return len(slices.DeleteFunc(s.controlStates(), func(c api.Control) bool { return !isOut(c) }))

@@ -78,8 +78,11 @@ func (n *Node) Waiting() (fresh, backlog bool) {
 // Full reports whether a sender's link must go unread for now. It does not need the lock.
 func (n *Node) Full(from message.Addr) bool { return n.mail.full(from) }
 
-// unread returns for how long the oldest fresh message has been waiting for the lock, which the caller holds.
-func (n *Node) unread() time.Duration { return n.mail.waited(n.unlockedSteady(n.clock.steadyAt)) }
+// Unentered returns for how long the oldest fresh message has been waiting for the lock. It does not need the lock.
+func (n *Node) Unentered(now roster.Time) time.Duration { return n.mail.waited(n.unlockedSteady(now)) }
+
+// unread is Unentered for the holder of the lock.
+func (n *Node) unread() time.Duration { return n.Unentered(n.clock.steadyAt) }
 
 // TakeFresh handles fresh messages for one short turn at the lock, and reports whether there were any.
 func (n *Node) TakeFresh(now roster.Time) bool {

@@ -131,7 +131,7 @@ func TestAllThatIsForwardedIsChargedAndNoMoreThanARoomfulPasses(t *testing.T) {
 			r.arrive(2, message.Message{Push: b})
 		}
 		if linkBreaks {
-			r.Disconnected(r.now(), r.primary.addr)
+			r.mail.endSession(r.primary.addr)
 		}
 		r.takeAll()
 		passed := len(r.batchesFor(1)) * catchup.Cost(all[1])
@@ -202,6 +202,15 @@ func TestAFreshBatchPassesABacklogUnlessThatHasItsParent(t *testing.T) {
 	r.TakeFresh(r.now())
 	if !slices.Equal(order, slices.Concat([]*signedlog.Batch{fresh}, old)) {
 		t.Errorf("%d batches are entered, and the first is the fresh one: %v", len(order), len(order) > 0 && order[0] == fresh)
+	}
+}
+
+func TestABatchThatCameBeforeALinkBrokeIsEntered(t *testing.T) {
+	r := newRig(t)
+	b := r.child(root)
+	r.arrive(2, message.Message{Push: b})
+	if r.Disconnected(r.now(), r.primary.addr); !r.sub.data.Has(b.Head) {
+		t.Error("it is lost")
 	}
 }
 

@@ -202,6 +202,7 @@ func (n *Node) Connected(now roster.Time, who message.Addr) {
 
 // Disconnected implements message.Node.
 func (n *Node) Disconnected(now roster.Time, who message.Addr) {
+	n.TakeFresh(now) // its last words are lost only if the process is far behind
 	n.lock(now)
 	defer n.mu.Unlock()
 	n.mail.endSession(who)
