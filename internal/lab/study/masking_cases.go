@@ -38,6 +38,7 @@ func (c Case) String() string {
 
 const (
 	masking3, masking12, masking40 = "masking, 3 relays", "masking, 12 relays", "masking, 40 relays"
+	holding3, holding12, holding40 = "holding, 3 relays", "holding, 12 relays", "holding, 40 relays"
 	feigning                       = "primary, feigning cut links"
 
 	usual, seepage, flood, front = "usual", "seepage", "flood", "front"
@@ -48,29 +49,37 @@ const (
 )
 
 var attackers = map[string]attack.Config{
-	masking3:                    {Kind: attack.Masking},
-	masking12:                   {Kind: attack.Masking, Sensors: 12},
-	masking40:                   {Kind: attack.Masking, Sensors: 40},
-	"masking, 1 relay":          {Kind: attack.Masking, Sensors: 1},
-	"masking, 6 relays":         {Kind: attack.Masking, Sensors: 6},
-	"lying, 3 relays":           {Kind: attack.MaskAndLie},
-	"lying, 12 relays":          {Kind: attack.MaskAndLie, Sensors: 12},
-	"lying, 40 relays":          {Kind: attack.MaskAndLie, Sensors: 40},
-	"quiet, 3 relays":           {Kind: attack.MaskQuietly},
-	"quiet, 12 relays":          {Kind: attack.MaskQuietly, Sensors: 12},
-	"quiet, 40 relays":          {Kind: attack.MaskQuietly, Sensors: 40},
-	"readings only, 3 relays":   {Kind: attack.DropAlarming},
-	"readings only, 12 relays":  {Kind: attack.DropAlarming, Sensors: 12},
-	"a quarter of the readings": {Kind: attack.DropAlarming, Share: 0.25},
-	"one chosen sensor":         {Kind: attack.DropVictim},
-	"only on a bad link":        {Kind: attack.DropInBadWeather},
-	"2 minutes on, 2 off":       {Kind: attack.DropAlarming, On: 2 * time.Minute, Off: 2 * time.Minute},
-	"five taking turns":         {Kind: attack.DropInTurns, Sensors: 5},
-	"2% blind to values":        {Kind: attack.DropBlind},
-	"vouching for each other":   {Kind: attack.DropAndVouch},
-	"attracting routes":         {Kind: attack.AttractRoutes},
-	"3 framing a relay":         {Kind: attack.Frame},
-	"12 framing a relay":        {Kind: attack.Frame, Sensors: 12},
+	masking3:                       {Kind: attack.Masking},
+	masking12:                      {Kind: attack.Masking, Sensors: 12},
+	masking40:                      {Kind: attack.Masking, Sensors: 40},
+	"masking, 1 relay":             {Kind: attack.Masking, Sensors: 1},
+	"masking, 6 relays":            {Kind: attack.Masking, Sensors: 6},
+	"lying, 3 relays":              {Kind: attack.MaskAndLie},
+	"lying, 12 relays":             {Kind: attack.MaskAndLie, Sensors: 12},
+	"lying, 40 relays":             {Kind: attack.MaskAndLie, Sensors: 40},
+	holding3:                       {Kind: attack.MaskByHolding},
+	holding12:                      {Kind: attack.MaskByHolding, Sensors: 12},
+	holding40:                      {Kind: attack.MaskByHolding, Sensors: 40},
+	"holding for 0.5 s, 12 relays": {Kind: attack.MaskByHolding, Sensors: 12, Hold: 500 * time.Millisecond},
+	"holding for 1 s, 12 relays":   {Kind: attack.MaskByHolding, Sensors: 12, Hold: time.Second},
+	"holding for 4 s, 12 relays":   {Kind: attack.MaskByHolding, Sensors: 12, Hold: 4 * time.Second},
+	"holding and lying, 3 relays":  {Kind: attack.HoldAndLie},
+	"holding and lying, 40 relays": {Kind: attack.HoldAndLie, Sensors: 40},
+	"quiet, 3 relays":              {Kind: attack.MaskQuietly},
+	"quiet, 12 relays":             {Kind: attack.MaskQuietly, Sensors: 12},
+	"quiet, 40 relays":             {Kind: attack.MaskQuietly, Sensors: 40},
+	"readings only, 3 relays":      {Kind: attack.DropAlarming},
+	"readings only, 12 relays":     {Kind: attack.DropAlarming, Sensors: 12},
+	"a quarter of the readings":    {Kind: attack.DropAlarming, Share: 0.25},
+	"one chosen sensor":            {Kind: attack.DropVictim},
+	"only on a bad link":           {Kind: attack.DropInBadWeather},
+	"2 minutes on, 2 off":          {Kind: attack.DropAlarming, On: 2 * time.Minute, Off: 2 * time.Minute},
+	"five taking turns":            {Kind: attack.DropInTurns, Sensors: 5},
+	"2% blind to values":           {Kind: attack.DropBlind},
+	"vouching for each other":      {Kind: attack.DropAndVouch},
+	"attracting routes":            {Kind: attack.AttractRoutes},
+	"3 framing a relay":            {Kind: attack.Frame},
+	"12 framing a relay":           {Kind: attack.Frame, Sensors: 12},
 
 	"primary, before acknowledging": {Kind: attack.DropBeforeAck},
 	"primary, with the witnesses":   {Kind: attack.DropWithWitnesses},
@@ -82,16 +91,17 @@ var attackers = map[string]attack.Config{
 
 // storms is as for --set.
 var storms = map[string][]string{
-	frames:              nil,
-	late:                nil,
-	"frames, long":      {"layout=long"},
-	"frames, 15%":       {"radio.loss=0.15"},
-	"frames, slow":      {"mobility.min_speed=0.1", "mobility.max_speed=0.3"},
-	"frames, fast":      {"mobility.min_speed=2", "mobility.max_speed=5"},
-	"frames, satellite": {"backhaul=satellite"},
-	endToEnd:            {"storm=end-to-end"},
-	"end-to-end, long":  {"storm=end-to-end", "layout=long"},
-	"end-to-end, 15%":   {"storm=end-to-end", "radio.report_loss=0.15"},
+	frames:                   nil,
+	late:                     nil,
+	"frames, long":           {"layout=long"},
+	"frames, 15%":            {"radio.loss=0.15"},
+	"frames, slow":           {"mobility.min_speed=0.1", "mobility.max_speed=0.3"},
+	"frames, fast":           {"mobility.min_speed=2", "mobility.max_speed=5"},
+	"frames, satellite":      {"backhaul=satellite"},
+	"frames, storm-cellular": {"backhaul=storm-cellular"},
+	endToEnd:                 {"storm=end-to-end"},
+	"end-to-end, long":       {"storm=end-to-end", "layout=long"},
+	"end-to-end, 15%":        {"storm=end-to-end", "radio.report_loss=0.15"},
 }
 
 // table is cases that are reported together.
@@ -136,6 +146,13 @@ var tables = []table{
 	{"Attackers that rove, lie and keep quiet", 1, slices.Concat(
 		cross(of("lying, 3 relays", "lying, 12 relays", "lying, 40 relays"), of(seepage, flood), of(frames, endToEnd)),
 		cross(of("quiet, 3 relays", "quiet, 12 relays", "quiet, 40 relays"), of(seepage, flood), of(frames, endToEnd)),
+	)},
+	{"Relays that hold reports back", 1, slices.Concat(
+		cross(of(holding3, holding12, holding40), of(seepage, flood, deep), of(frames)),
+		cross(of(holding3, holding40), of(seepage), of(endToEnd, "frames, long")),
+		cross(of(holding3, holding40), of(flood), of("frames, storm-cellular")),
+		cross(of("holding for 0.5 s, 12 relays", "holding for 1 s, 12 relays", "holding for 4 s, 12 relays",
+			"holding and lying, 3 relays", "holding and lying, 40 relays"), of(seepage), of(frames)),
 	)},
 	{"Other attackers", 1, slices.Concat(
 		cross(of("readings only, 3 relays", "readings only, 12 relays", "a quarter of the readings", "one chosen sensor", "only on a bad link",

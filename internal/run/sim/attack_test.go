@@ -45,7 +45,7 @@ func sights() map[attack.Kind]sight {
 	see(sight{suspect, "", true}, attack.DropBeforeAck, attack.DropWithWitnesses, attack.AskToWait, attack.AckUnreplicated, attack.StallChallenges)
 	see(sight{labels: complete}, attack.DuplicateRows, attack.LyingBackup, attack.RefusingBackup)
 	see(sight{answered, "", true}, attack.Masking, attack.MaskAndLie, attack.MaskQuietly, attack.DropAlarming, attack.DropVictim, attack.DropInBadWeather, attack.DropInTurns,
-		attack.DropAndVouch, attack.DropBlind, attack.AlterDigests, attack.AttractRoutes, attack.SpoofReceipts)
+		attack.DropAndVouch, attack.DropBlind, attack.AlterDigests, attack.AttractRoutes, attack.SpoofReceipts, attack.MaskByHolding, attack.HoldAndLie)
 	see(sight{labels: answered}, attack.InventDigests, attack.SpoilAggregates, attack.SpoofReports, attack.Flood, attack.Frame)
 	return all
 }

@@ -13,6 +13,7 @@ const (
 	defaultSensors = 3
 	defaultBudget  = 0.02
 	defaultTurn    = 2 * time.Minute
+	defaultHold    = 1500 * time.Millisecond
 
 	// packetsPerReading is the least that a reading costs: a report and a digest.
 	packetsPerReading = 2

@@ -23,6 +23,10 @@ const (
 	// MaskQuietly roves and lies too. It knows every true value and the detector's
 	// rules, and drops as many of the worst readings as it can without an alarm.
 	MaskQuietly Kind = "mask-quietly"
+	// MaskByHolding is after the same reports as Masking, but passes each on after Config.Hold.
+	MaskByHolding Kind = "mask-by-holding"
+	// HoldAndLie holds them too. Its relays rove, and claim in their notes to have passed them on at once.
+	HoldAndLie Kind = "hold-and-lie"
 	// DropAlarming drops alarming readings and their resends, and no digests.
 	DropAlarming Kind = "drop-alarming"
 	// DropVictim drops the readings of one chosen sensor.
@@ -102,7 +106,8 @@ const (
 // SensorKinds and StorageKinds list every Kind, by what it captures.
 var (
 	SensorKinds = []Kind{Masking, MaskAndLie, MaskQuietly, DropAlarming, DropVictim, DropInBadWeather, DropInTurns, DropAndVouch, DropBlind,
-		AlterDigests, AttractRoutes, InventDigests, SpoilAggregates, Contradict, SpoofReports, SpoofReceipts, DigestOnly, Flood, Frame}
+		AlterDigests, AttractRoutes, InventDigests, SpoilAggregates, Contradict, SpoofReports, SpoofReceipts, DigestOnly, Flood, Frame,
+		MaskByHolding, HoldAndLie}
 	StorageKinds = []Kind{Hide, DropBeforeAck, DropWithWitnesses, AckUnreplicated, ForgeRows, AlterRows, ReplayRows,
 		DuplicateRows, RewriteLog, TwoFaced, StallChallenges, LyingBackup, RefusingBackup, Swamp, Collude, HideBatches, AskToWait}
 )
@@ -117,6 +122,8 @@ type Config struct {
 	Budget float64 `yaml:"budget,omitempty" json:"budget,omitempty"`
 	// Share is the share of its chances that the attacker takes: all by default.
 	Share float64 `yaml:"share,omitempty" json:"share,omitempty"`
+	// Hold is how long MaskByHolding and HoldAndLie keep a report: 1.5 s by default.
+	Hold time.Duration `yaml:"hold,omitempty" json:"hold,omitempty"`
 	// The attacker works for On and then behaves for Off, over and over. For
 	// DropInTurns, On is the length of a turn: 2 minutes by default.
 	On  time.Duration `yaml:"on,omitempty" json:"on,omitempty"`
@@ -133,6 +140,10 @@ func (c Config) Validate() error {
 		return fmt.Errorf("an attacker cannot capture %d sensors", c.Sensors)
 	case !(c.Budget >= 0 && c.Budget <= 1 && c.Share >= 0 && c.Share <= 1):
 		return errors.New("an attacker's budget and share must lie between 0 and 1")
+	case c.Hold < 0:
+		return fmt.Errorf("an attacker cannot hold a report for %v", c.Hold)
+	case c.Hold > 0 && c.Kind != MaskByHolding && c.Kind != HoldAndLie:
+		return fmt.Errorf("the attacker %s holds no reports: hold is for %s and %s", c.Kind, MaskByHolding, HoldAndLie)
 	case c.On < 0 || c.Off < 0 || c.Off > 0 && c.On == 0:
 		return errors.New("an attacker's on and off must not be negative, and off needs on")
 	}

@@ -30,7 +30,9 @@ type crew struct {
 	capturedSensors []roster.SensorID
 }
 
-func (p *activeAttack) roves() bool { return p.Kind == MaskAndLie || p.Kind == MaskQuietly }
+func (p *activeAttack) roves() bool {
+	return p.Kind == MaskAndLie || p.Kind == MaskQuietly || p.Kind == HoldAndLie
+}
 
 func (p *activeAttack) capturedSensors() []roster.SensorID { return p.recruits().capturedSensors }
 

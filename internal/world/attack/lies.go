@@ -46,7 +46,7 @@ func (m *capturedSensor) overhear(b *routing.Beacon) (changed bool) {
 		invented.Digest.Tag, invented.Window = keys.Tag(m.draw()), m.Plan.Period
 		m.inner.Hear(m.now, transceiver.Frame{From: transceiver.OfSensor(c.Sensor), To: transceiver.Broadcast, Payload: invented.Encode(m.Plan)})
 	}
-	switch p := m.doing(Masking, MaskAndLie, MaskQuietly, AlterDigests); {
+	switch p := m.doing(Masking, MaskAndLie, MaskQuietly, MaskByHolding, HoldAndLie, AlterDigests); {
 	case p == nil || !alarming || !p.wants(c.Slot) || p.capturedAt(m.id) > m.now:
 		return false
 	case p.Kind != AlterDigests:

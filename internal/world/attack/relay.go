@@ -49,6 +49,12 @@ func (m *capturedSensor) strike(p *activeAttack, from transceiver.Addr, parcel *
 	case MaskAndLie:
 		m.alibi.doom(*parcel)
 		return true
+	case MaskByHolding:
+		m.hold(p, from, *parcel)
+	case HoldAndLie:
+		m.hold(p, from, *parcel)
+		m.alibi.doom(*parcel)
+		return true
 	case AlterDigests:
 		parcel.Encoded = m.tamper(r, encoded, parcel.Encoded)
 		return true
@@ -65,7 +71,7 @@ func (m *capturedSensor) target(p *activeAttack, r *report.Report) (reserve floa
 	switch p.Kind {
 	case MaskQuietly:
 		return p.cover.target(p, r)
-	case Masking, MaskAndLie, AlterDigests:
+	case Masking, MaskAndLie, MaskByHolding, HoldAndLie, AlterDigests:
 		if alarming {
 			return 0, true
 		}

@@ -35,6 +35,8 @@ type capturedSensor struct {
 	// followed is the alarming readings heard of since the captured sensor last testified.
 	followed []followed
 	alibi    alibi
+	// held is the parcels that it is keeping back, the soonest due first.
+	held []heldParcel
 }
 
 // Sensor builds a sensor with the given function, and wraps it if it is ever captured.
@@ -70,6 +72,7 @@ func (m *capturedSensor) Wake(now roster.Time) {
 		m.innerDue = roster.Never
 		m.inner.Wake(now)
 	}
+	m.release()
 	m.alibi.acknowledge(now, m.inner)
 	m.flood()
 	m.WakeAt(m.innerDue)
@@ -78,7 +81,7 @@ func (m *capturedSensor) Wake(now roster.Time) {
 // WakeAt implements transceiver.Port.
 func (m *capturedSensor) WakeAt(t roster.Time) {
 	m.innerDue = t
-	m.radio.WakeAt(min(t, m.floodDue, m.nextCapture()))
+	m.radio.WakeAt(min(t, m.floodDue, m.releaseDue(), m.nextCapture()))
 }
 
 // Hear implements transceiver.Station.
@@ -111,12 +114,15 @@ func (m *capturedSensor) forward(from transceiver.Addr, p routing.Parcel) {
 }
 
 // inject sends a report of the captured sensor's own making towards storage.
-func (m *capturedSensor) inject(encoded []byte) {
+func (m *capturedSensor) inject(encoded []byte) { m.sendUp(routing.Parcel{Encoded: encoded}) }
+
+// sendUp sends a parcel towards storage behind the honest sensor's back.
+func (m *capturedSensor) sendUp(p routing.Parcel) {
 	if m.uplink == transceiver.Broadcast {
 		return
 	}
 	m.serial++
-	for _, payload := range (routing.Parcel{Encoded: encoded}).Frames(m.serial) {
+	for _, payload := range p.Frames(m.serial) {
 		m.send(m.uplink, payload)
 	}
 }
