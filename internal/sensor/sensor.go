@@ -185,7 +185,7 @@ func (r *routed) Locate(now roster.Time) transceiver.Fix { return r.instruments.
 func (r *routed) Stamper() *keys.Stamper { return &r.stamper }
 
 func (r *routed) Handed(now roster.Time, h *report.Header, next transceiver.Addr, forPrimary bool) {
-	if forPrimary {
+	if forPrimary && !r.router.HeldUp(now, h) {
 		r.custody.handed(now, r.plan, r.id, h, next)
 	}
 	if relay, ok := next.Sensor(); ok && h.Sensor == r.id {

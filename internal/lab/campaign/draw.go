@@ -298,7 +298,7 @@ func (d *dice) attacker() {
 	if d.oneIn(2) {
 		a.Kind, a.Subregions = d.storageAttack(a.At), field.ListOf(pick(d, d.exposed...))
 	} else {
-		a.Kind, a.Subregions = d.sensorAttack(a.At), field.ListOf(d.subregion())
+		a.Kind, a.Subregions = d.sensorAttack(), field.ListOf(d.subregion())
 		a.Sensors, a.Budget = pick(d, 1, 3, 8), pick(d, 0.02, 0.2, 1)
 	}
 	a.Share = pick(d, 1, 1, 0.5)
@@ -311,14 +311,14 @@ func (d *dice) attacker() {
 	}
 }
 
-// sensorAttack picks what captured sensors do. Some of those that mask hold reports back instead of dropping them.
-// The time decides that, so the draws of a seed stay the same.
-func (d *dice) sensorAttack(at time.Duration) attack.Kind {
+// sensorAttack picks what captured sensors do. In two seeds of seven, those that mask hold reports back instead of dropping them.
+// That takes no draw, and changes no seed that a test or the journal names.
+func (d *dice) sensorAttack() attack.Kind {
 	holding := map[attack.Kind]attack.Kind{attack.Masking: attack.MaskByHolding, attack.MaskAndLie: attack.HoldAndLie}
 	kind := pick(d, slices.DeleteFunc(slices.Clone(attack.SensorKinds), func(k attack.Kind) bool {
 		return k == attack.MaskByHolding || k == attack.HoldAndLie
 	})...)
-	if holder, masks := holding[kind]; masks && at.Milliseconds()%3 == 0 {
+	if holder, masks := holding[kind]; masks && (d.Seed+1)%7 < 2 {
 		return holder
 	}
 	return kind

@@ -1,6 +1,12 @@
 package routing
 
-import "example.com/levee/internal/proto/roster"
+import (
+	"math"
+	"time"
+
+	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
+)
 
 // The control center takes it for an attack if alarming readings are lost at the first try more often
 // than ordinary ones. So a sensor must never give up an urgent first sending that it would have carried
@@ -14,6 +20,20 @@ import "example.com/levee/internal/proto/roster"
 // matter: the least needed go first, so the word is usually out before an urgent one is refused.
 func (r *Router) Shedding(now roster.Time) bool {
 	return r.refused != 0 && now.Sub(r.refused) < 2*r.plan.Period
+}
+
+// logLag is the least by which the control center usually underrates a sending's age, since it reads that from a log.
+const logLag = 300 * time.Millisecond
+
+// HeldUp reports whether a reading's first sending is past its deadline here. The sensor must take no note
+// of handing on such a one, or the control center would charge it with the delay of a relay before it.
+func (r *Router) HeldUp(now roster.Time, h *report.Header) bool {
+	if !h.HasReading || h.Attempt > 0 {
+		return false
+	}
+	whole := math.Abs(float64(h.X)-128) / 256 * r.plan.Length
+	left := math.Abs(r.here(now).x - storagePoint(r.plan, h.Subregion).x)
+	return now.Sub(r.plan.TimeOf(h.Slot)) > r.schedule.Deadline((whole-left)/r.plan.Range)+logLag
 }
 
 // slowDown turns an urgent first sending into an ordinary one with all its tries ahead. It reports false for any other job.

@@ -112,3 +112,23 @@ func TestWhateverItsBudgetARelayCarriesAlarmingFirstSendingsAndOwnsUpToTheRest(t
 		t.Error("nothing was refused, so this shows nothing")
 	}
 }
+
+func TestAFirstSendingIsHeldUpByADeadlineThatGrowsWithTheWayItHasCome(t *testing.T) {
+	r := newRelay(t)
+	x, _ := r.plan.StorageAt(40)
+	heldUp := func(kind report.Header, from, here float64, age time.Duration) bool {
+		kind.Slot, kind.Subregion, kind.X = roster.Slot{Sensor: 1, Period: 100}, 40, uint8(128-256*from/r.plan.Length)
+		r.x = x - here
+		return r.HeldUp(r.plan.TimeOf(kind.Slot).Add(age), &kind)
+	}
+	const ms = time.Millisecond
+	if !heldUp(alarmingFirst, 240, 240, 900*ms) || !heldUp(alarmingFirst, 240, 20, 1500*ms) {
+		t.Error("a late first sending would be noted")
+	}
+	if heldUp(alarmingFirst, 240, 240, 300*ms) || heldUp(alarmingFirst, 240, 20, 900*ms) {
+		t.Error("a first sending that is in time would not be noted")
+	}
+	if heldUp(alarmingResend, 240, 20, 5*time.Second) || heldUp(couriersFirst, 240, 20, 5*time.Second) {
+		t.Error("a sending that does not set out at its slot is timed from it")
+	}
+}

@@ -280,17 +280,10 @@ func (r *Router) sentReport(now roster.Time, f transceiver.Frame, acknowledged b
 	r.jobs = slices.Delete(r.jobs, i, i+1)
 }
 
-// A hop gains hopGain reaches. A report and its receipt take hopTime over
-// it, besides waiting for sleepers.
-const (
-	hopGain = 0.75
-	hopTime = 15 * time.Millisecond
-)
-
 // RoundTrip returns the usual time on the radio of a report from here and its receipt.
 func (r *Router) RoundTrip(now roster.Time, h *report.Header, holder uint8) time.Duration {
 	reach := r.reach()
-	hops := r.here(now).distance(storagePoint(r.plan, r.Destination(h, holder))) / (hopGain * reach)
+	hops := r.here(now).distance(storagePoint(r.plan, r.Destination(h, holder))) / (transceiver.HopGain * reach)
 	// A fringe also leaves each hop fewer relays to choose from, and more retries.
 	hops *= r.plan.Range / reach
 	// Each way waits half an interval and sometimes retries, except that an
@@ -299,5 +292,5 @@ func (r *Router) RoundTrip(now roster.Time, h *report.Header, holder uint8) time
 	if r.urgent(h) {
 		intervals = 0.8
 	}
-	return time.Duration(hops * (float64(hopTime+2*r.schedule.FollowUpTime()) + intervals*float64(r.schedule.WakeTime())))
+	return time.Duration(hops * (float64(transceiver.HopTime+2*r.schedule.FollowUpTime()) + intervals*float64(r.schedule.WakeTime())))
 }

@@ -81,7 +81,7 @@ type Timetable struct {
 // TimetableOf returns a plan's.
 func TimetableOf(plan *roster.Plan) Timetable {
 	schedule := transceiver.ScheduleOf(plan)
-	return Timetable{plan, (1.9*float64(schedule.WakeTime()) + float64(3*hopTime)) / plan.Range}
+	return Timetable{plan, (1.9*float64(schedule.WakeTime()) + float64(3*transceiver.HopTime)) / plan.Range}
 }
 
 // Passes returns when a train leaves the place x metres along the levee.

@@ -9,7 +9,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// census counts a subregion's first sendings, and those of them that are in no
+// census counts a subregion's first sendings, and those of them that are late or in no
 // log, by time, place and content. It costs nothing on the air: a sensor that
 // was heard in one period owes a first sending in the next.
 type census struct {

@@ -212,6 +212,6 @@ func (d *Detector) compare(s *subregion) {
 	b.ahead.scale(math.Exp(-stillGoing) / wealth)
 	f := best.Facts
 	s.verdicts[byComparison].renew(verdict{Since: f.First, Latest: f.Latest, Reason: fmt.Sprintf(
-		"Something is dropping alarming readings. Since %s, %d of %d %s were lost at the first try, against %d of %d %s.",
+		"Something is dropping alarming readings. Since %s, %d of %d %s were lost or late at the first try, against %d of %d %s.",
 		clock(f.First), f.Targets.Lost, f.Targets.Sent, by.targetsName, f.Controls.Lost, f.Controls.Sent, by.controlsName)})
 }

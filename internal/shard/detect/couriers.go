@@ -12,8 +12,9 @@ import (
 // courierReport is a courier's report of one alarming reading. Nobody owes it, so it is
 // known only once a sending arrives, or the courier's own note of it does.
 type courierReport struct {
-	about roster.Slot
-	first sending
+	about  roster.Slot
+	first  sending
+	timing timing
 }
 
 const (
@@ -27,7 +28,7 @@ const (
 )
 
 // takeCourierReport takes a report without a reading, and the authentic records in it.
-func (d *Detector) takeCourierReport(now roster.Time, r *report.Report, witnessed []report.Claim) {
+func (d *Detector) takeCourierReport(now roster.Time, log *subregion, r *report.Report, witnessed []report.Claim) {
 	own := d.trace(now, traceID{Slot: r.Slot, courier: true})
 	if own == nil {
 		return
@@ -44,13 +45,15 @@ func (d *Detector) takeCourierReport(now roster.Time, r *report.Report, witnesse
 		return
 	}
 	reading := d.claim(now, witnessed[0])
-	i := slices.IndexFunc(own.courierReports, func(e courierReport) bool { return e.about == witnessed[0].Slot })
-	switch {
-	case i >= 0 && r.Attempt == 0:
-		first := &own.courierReports[i].first
-		d.learn(first, courier, first.from, true)
-	case i < 0 && reading != nil:
+	same := func(c courierReport) bool { return c.about == witnessed[0].Slot }
+	if reading != nil && !slices.ContainsFunc(own.courierReports, same) {
 		d.addCourierReport(own, reading, positionOf(&r.Header), r.Attempt > 0)
+	}
+	if i := slices.IndexFunc(own.courierReports, same); i >= 0 && r.Attempt == 0 {
+		c := &own.courierReports[i]
+		// A courier is asked when it next wakes.
+		c.timing = max(c.timing, d.timingOf(log, &r.Header, d.plan.TimeOf(c.about).Add(d.schedule.WakeTime())))
+		d.learn(&c.first, courier, c.first.from, false)
 	}
 }
 
@@ -89,7 +92,7 @@ func (d *Detector) addCourierReport(own, reading *reportTrace, from position, lo
 		reading.couriersLost++
 	}
 	home.census.add(first, 1)
-	own.courierReports = append(own.courierReports, courierReport{reading.Slot, first})
+	own.courierReports = append(own.courierReports, courierReport{about: reading.Slot, first: first})
 	if own.home == nil {
 		own.home, own.at, own.origin = home, reading.at, from
 	}

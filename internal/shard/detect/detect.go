@@ -32,6 +32,7 @@ const (
 // Detector watches the logs of one control shard. It is not safe for concurrent use.
 type Detector struct {
 	plan            *roster.Plan
+	schedule        transceiver.Schedule
 	owned, followed roster.Span
 	disk            disk.Disk
 	// income is one subregion's allowance. savings is the relay test's budget, which all the
@@ -60,10 +61,11 @@ const (
 
 type subregion struct {
 	index int
-	// logged is the time of the newest reading in its storage node's log, and
+	// logged and loggedBefore are the times of the two newest readings in its storage node's log.
+	logged, loggedBefore roster.Time
 	// troubled is when that node was last not known to be well.
-	logged, troubled roster.Time
-	arrears          arrears
+	troubled roster.Time
+	arrears  arrears
 	// deadEndUntil is how long a relay's losses may be due to a dead end ahead of it.
 	deadEndUntil roster.Time
 	// shedUntil is how long its relays may be refusing repeats: see shedding.go.
@@ -95,7 +97,7 @@ type subregion struct {
 // may raise a given number of false alarms a day: see FalseAlarmsADay.
 func Open(plan *roster.Plan, owned roster.Span, store disk.Disk, falseAlarms float64) (*Detector, error) {
 	d := &Detector{
-		plan: plan, owned: owned, followed: plan.Widen(owned, 2), disk: store,
+		plan: plan, schedule: transceiver.ScheduleOf(plan), owned: owned, followed: plan.Widen(owned, 2), disk: store,
 		income:  allowance(falseAlarms / (24 * time.Hour).Seconds() / float64(max(fullNetwork, plan.Subregions()))),
 		traceOf: map[traceID]*reportTrace{},
 	}
@@ -125,14 +127,14 @@ func (d *Detector) Report(now roster.Time, logger int, r *report.Report, witness
 		s.early = max(s.early, r.Period+1)
 		return
 	}
-	log.logged = max(log.logged, taken)
+	log.noteLogged(taken)
 	if r.Trail.Shedding {
 		d.takeShedding(home, taken)
 	}
 	if r.HasReading {
 		d.takeReading(now, log, home, s, r)
 	} else {
-		d.takeCourierReport(now, r, witnessed)
+		d.takeCourierReport(now, log, r, witnessed)
 	}
 	if now.Sub(taken) < traceFor {
 		for _, claims := range [...][]report.Claim{witnessed, r.Earlier} {
@@ -174,8 +176,20 @@ func (d *Detector) takeReading(now roster.Time, log, home *subregion, s *sensor,
 	} else if r.TellsOfAlarm(d.plan) {
 		content = witnessing
 	}
+	came := notYet
+	if r.Attempt == 0 {
+		came = d.timingOf(log, &r.Header, d.plan.TimeOf(r.Slot))
+	}
+	var account *reportTrace
+	if content == alarming {
+		account = d.traceArrival(now, r, came)
+	}
 	if first := s.owed(r.Period); first != nil {
-		d.learn(first, content, positionOf(&r.Header), r.Attempt == 0)
+		lost := first.lost && came != inTime
+		if account != nil {
+			lost = account.lost(0)
+		}
+		d.learn(first, content, positionOf(&r.Header), lost)
 		if row := home.census.row(first.at); row != nil && news && first.lost && content != alarming && log == home {
 			row.rescued[first.from.strip()]++
 		}
@@ -194,14 +208,6 @@ func (d *Detector) takeReading(now roster.Time, log, home *subregion, s *sensor,
 		}
 		if content != witnessing {
 			home.refusals.watch(overheardReport{r.Slot, log, max(log.logged, home.logged)}, content == alarming)
-		}
-	}
-	if content == alarming {
-		if account := d.claim(now, r.Claim(d.plan)); account != nil && r.Attempt < report.Recalled {
-			account.arrive(r.Attempt)
-			if account.trial == nil {
-				account.origin, account.placed = positionOf(&r.Header), true
-			}
 		}
 	}
 }

@@ -108,7 +108,7 @@ func TestAVerdictGivesTheTrueFigures(t *testing.T) {
 			w.add(trial)
 		}
 		y := w.tally(lostAt(0, 25).At, hypothesis{culprits: culprits})
-		want := "Alarming readings are going missing at " + where + ". Of the 20 reports of them handed over there since 01:00:00 UTC, 19 never reached the log, " +
+		want := "Alarming readings are going missing at " + where + ". Of the 20 reports of them handed over there since 01:00:00 UTC, 19 reached the log late or never, " +
 			"by the word of 18 sensors. The loss of ordinary readings at the same times and places would explain about 2. These counts leave out a far better account by sensor 7."
 		if got := y.dropped().Reason; got != want {
 			t.Errorf("got  %s\nwant %s", got, want)
@@ -209,7 +209,7 @@ func TestASlowDropperIsFoundInTheWholeWindow(t *testing.T) {
 		w.add(trial)
 	}
 	w.stale = true
-	if found := k.after(0); len(found) != 1 || !strings.Contains(found[0].Reason, "12 never reached") {
+	if found := k.after(0); len(found) != 1 || !strings.Contains(found[0].Reason, "12 reached the log late or never") {
 		t.Errorf("found %+v", found)
 	}
 }

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -38,6 +39,10 @@ type levee struct {
 	drops   func(relay roster.SensorID, r *report.Report) bool
 	edit    func(r *report.Report)
 	deliver func(r *report.Report)
+	// delay says how long a sending is on its way. The sensor resends one that takes longer than patience.
+	delay func(relay roster.SensorID, r *report.Report) time.Duration
+	// underWay is the sendings that will arrive.
+	underWay []arrival
 
 	dropped  int
 	findings []Finding
@@ -46,6 +51,13 @@ type levee struct {
 	// excused is set once Detector.Excused has held.
 	excused bool
 }
+
+type arrival struct {
+	report.Report
+	at roster.Time
+}
+
+const patience = 700 * time.Millisecond
 
 func newLevee(t testing.TB, seed uint64) *levee {
 	plan, err := roster.NewPlan(roster.DefaultConfig(roster.TimeOf(time.Unix(1_800_000_000, 0)), 3))
@@ -77,6 +89,7 @@ func (l *levee) run(d time.Duration) {
 				l.measure(roster.Slot{Sensor: id, Period: period})
 			}
 		}
+		l.arrive()
 		for _, f := range l.detector.Findings(l.now, func(int) bool { return !l.unwell }) {
 			if !f.Over && len(l.alarms()) == 0 {
 				l.droppedAtAlarm = l.dropped
@@ -84,6 +97,16 @@ func (l *levee) run(d time.Duration) {
 			l.findings = append(l.findings, f)
 		}
 		l.excused = l.excused || l.detector.Excused(watched)
+	}
+}
+
+// arrive logs the sendings that are due, in the order of their arrival.
+func (l *levee) arrive() {
+	slices.SortStableFunc(l.underWay, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
+	for len(l.underWay) > 0 && l.underWay[0].at <= l.now {
+		r := l.underWay[0].Report
+		l.underWay = l.underWay[1:]
+		l.deliver(&r)
 	}
 }
 
@@ -109,8 +132,14 @@ func (l *levee) measure(slot roster.Slot) {
 		if l.drops != nil && l.drops(relay, &r) {
 			l.dropped++
 		} else if l.random.Float64() >= l.loss {
-			l.deliver(&r)
-			return
+			var delay time.Duration
+			if l.delay != nil {
+				delay = l.delay(relay, &r)
+			}
+			l.underWay = append(l.underWay, arrival{r, l.plan.TimeOf(r.Slot).Add(delay)})
+			if delay <= patience {
+				return
+			}
 		}
 	}
 }

@@ -26,11 +26,12 @@ type part struct {
 	_ struct{} `cbor:",toarray"`
 	// Accuser says that it handed the sending to Who.
 	Who, Accuser transceiver.Addr
-	// LastHolder is the last sensor known to have had it after Who, or Who itself.
+	// LastHolder is the last sensor known to have had it after Who, or Who itself. It is
+	// transceiver.Broadcast for a delay that notes cannot place.
 	LastHolder transceiver.Addr
 	// Chance bounds the probability of failure if Who is honest.
 	Chance float32
-	// Failed says that the sending never arrived, and Passed that Who claims to have handed it
+	// Failed says that the sending came late or never, and Passed that Who claims to have handed it
 	// on.
 	Failed, Passed bool
 	// Stage numbers the sending. Parts with one Stage are adjacent, and may share one fate.

@@ -74,11 +74,11 @@ func (s *sensor) owed(period roster.Period) *sending {
 }
 
 // learn tells the census what a first sending held, where it set out, and whether
-// it has now arrived. The place matters as much as the content: a sensor that has
+// it now counts as lost. The place matters as much as the content: a sensor that has
 // walked into a flood has alarming readings and bad weather, and neither belongs
 // to where it came from.
-func (d *Detector) learn(first *sending, content class, from position, arrived bool) {
-	known := sending{at: first.at, from: from, class: max(first.class, content), lost: first.lost && !arrived}
+func (d *Detector) learn(first *sending, content class, from position, lost bool) {
+	known := sending{at: first.at, from: from, class: max(first.class, content), lost: lost}
 	if known.class == erraticOrdinary && content == alarming {
 		known.class = erraticAlarming
 	}

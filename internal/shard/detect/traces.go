@@ -27,6 +27,8 @@ type reportTrace struct {
 	home *subregion
 	// arrived has a bit for each attempt that is in a log.
 	arrived uint8
+	// first is how a reading's first sending arrived.
+	first timing
 	// made is how many attempts the origin is known to have made.
 	made     uint8
 	handoffs []handoff
@@ -98,7 +100,7 @@ func (d *Detector) claim(now roster.Time, c report.Claim) *reportTrace {
 	}
 	if s := d.sensors.Get(c.Sensor); s != nil && d.followed.Contains(c.Subregion) {
 		if first := s.owed(c.Period); first != nil {
-			d.learn(first, alarming, first.from.within(c.Subregion), false)
+			d.learn(first, alarming, first.from.within(c.Subregion), first.lost)
 		}
 	}
 	if !d.owned.Contains(c.Subregion) {
@@ -107,6 +109,20 @@ func (d *Detector) claim(now roster.Time, c report.Claim) *reportTrace {
 	r := d.trace(now, traceID{Slot: c.Slot})
 	if r != nil && r.home == nil {
 		r.home, r.changed = d.subregion(c.Subregion), true
+	}
+	return r
+}
+
+// traceArrival takes a sending of an alarming reading, and returns the trace if that follows the sending.
+func (d *Detector) traceArrival(now roster.Time, sent *report.Report, came timing) *reportTrace {
+	r := d.claim(now, sent.Claim(d.plan))
+	if r == nil || sent.Attempt >= report.Recalled {
+		return nil
+	}
+	r.arrive(sent.Attempt)
+	r.first = max(r.first, came)
+	if r.trial == nil {
+		r.origin, r.placed = positionOf(&sent.Header), true
 	}
 	return r
 }
@@ -146,6 +162,7 @@ func (d *Detector) note(now, taken roster.Time, author *report.Header, n report.
 // settleTraces brings the trial windows up to date, and forgets old traces.
 func (d *Detector) settleTraces(now roster.Time) {
 	d.traces = slices.DeleteFunc(d.traces, func(r *reportTrace) bool {
+		d.countLateCouriers(r)
 		if r.changed && r.home != nil && len(r.handoffs) > 0 {
 			d.updateTrial(r)
 		}
@@ -216,6 +233,9 @@ func (d *Detector) updateTrial(r *reportTrace) {
 			r.changed = true
 			continue
 		}
+		if r.first == late && !r.chargesDelayTo(h) {
+			continue
+		}
 		repeat := r.courier || h.attempt > 0
 		if h.attempt < r.made && len(r.courierReports) <= 1 && (!repeat || !s.sheds(r.at)) {
 			p := d.part(r, h)
@@ -228,12 +248,15 @@ func (d *Detector) updateTrial(r *reportTrace) {
 }
 
 func (d *Detector) part(r *reportTrace, h handoff) part {
-	p := part{Who: h.to, LastHolder: h.to, Accuser: h.from, Chance: float32(d.chance(r, h)), Failed: r.arrived>>h.attempt&1 == 0, Stage: h.attempt}
+	p := part{Who: h.to, LastHolder: h.to, Accuser: h.from, Chance: float32(d.chance(r, h)), Failed: r.lost(h.attempt), Stage: h.attempt}
 	if h.toPrimary {
 		p.Who, p.LastHolder = transceiver.OfStorage(r.home.index), transceiver.OfStorage(r.home.index)
 	} else if p.Failed {
 		p.LastHolder = r.lastHolder(h)
 		p.Passed = slices.ContainsFunc(r.handoffs, func(o handoff) bool { return o.attempt == h.attempt && o.from == h.to })
+	} else if r.courierHeldUp() {
+		// Relays cannot time a courier's report, so all of them note it. Its delay can raise an alarm, but is blamed on nobody.
+		p.Failed, p.Passed, p.LastHolder = true, true, transceiver.Broadcast
 	}
 	return p
 }

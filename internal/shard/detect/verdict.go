@@ -84,7 +84,7 @@ func (y *alarmFigures) dropped() verdict {
 	} else if len(y.culprits) == 1 {
 		where = "one relay"
 	}
-	return y.verdict(fmt.Sprintf("Alarming readings are going missing at %s. Of the %d reports of them handed over there since %s, %d never reached the log, "+
+	return y.verdict(fmt.Sprintf("Alarming readings are going missing at %s. Of the %d reports of them handed over there since %s, %d reached the log late or never, "+
 		"by the word of %d sensors. The loss of ordinary readings at the same times and places would explain about %.0f.",
 		where, y.trials, clock(y.first), y.failures, y.accusers, y.expected))
 }

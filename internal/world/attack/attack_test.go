@@ -123,6 +123,8 @@ func TestValidate(t *testing.T) {
 		"use one of masking": {Kind: "gremlin"},
 		"-1 sensors":         {Kind: attack.Masking, Sensors: -1},
 		"between 0 and 1":    {Kind: attack.Masking, Budget: math.NaN()},
+		"holds no reports":   {Kind: attack.Masking, Hold: time.Second},
+		"cannot hold":        {Kind: attack.MaskByHolding, Hold: -time.Second},
 		"off needs on":       {Kind: attack.Hide, Off: time.Second},
 	} {
 		if err := c.Validate(); err == nil || !strings.Contains(err.Error(), want) {
@@ -146,6 +148,21 @@ func TestRovingRelaysArePickedAgainAndWorkOnlyOnceCaptured(t *testing.T) {
 	}
 	if len(captured) <= 4 || len(byShift[0]) > 4 || len(byShift[1]) > 4 || len(byShift[1]) == 0 {
 		t.Errorf("captured %v; at work %v", captured, byShift)
+	}
+}
+
+func TestRelaysThatHoldReportsAreFoundAndNoHonestOneIsNamed(t *testing.T) {
+	for _, kind := range []attack.Kind{attack.MaskByHolding, attack.HoldAndLie} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			result, err := sim.Run(t.Context(), load(t, fmt.Sprintf("kind: %s, sensors: 12", kind)), sim.Options{For: from + lasting + time.Minute})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if result.MisbehaviourAlarms != 1 || result.BrokenPromises > 0 {
+				t.Errorf("%d alarms\n%s", result.MisbehaviourAlarms, result.Details())
+			}
+		})
 	}
 }
 
