@@ -142,7 +142,8 @@ func (s *Sensor) plead(now roster.Time, e *entry, couriers int) {
 
 // lane lets a first sending take the best relays, and moves each resend to
 // relays that the last two did not use. An alarming reading and its couriers
-// keep to separate lanes from the start.
+// keep to separate lanes from the start. Sensors start in different lanes, or all
+// of a flood's readings would pass the same few relays, and be lost in runs.
 func (s *Sensor) lane(e *entry) uint8 {
 	if e.asCourier {
 		return routing.LaneOf(transceiver.OfSensor(s.id))
@@ -150,7 +151,7 @@ func (s *Sensor) lane(e *entry) uint8 {
 	if e.header.Attempt < 2 && !e.alarming {
 		return 0
 	}
-	return uint8((int(e.header.Attempt)+int(e.header.Period))%routing.Lanes) + 1
+	return uint8((int(e.header.Attempt)+int(e.header.Period)+int(s.id))%routing.Lanes) + 1
 }
 
 // holder returns the route's index in Plan.Holders.

@@ -36,6 +36,14 @@ func (r *Router) HeldUp(now roster.Time, h *report.Header) bool {
 	return now.Sub(r.plan.TimeOf(h.Slot)) > r.schedule.Deadline((whole-left)/r.plan.Range)+logLag
 }
 
+// leaveLane lets a first sending that storage's radio has failed to take go through any relay, as an ordinary one does.
+// A lane may have only one other relay there. If its link were fading too, the two would lose all of the lane's readings.
+func (j *job) leaveLane() {
+	if j.header.Attempt == 0 {
+		j.parcel.Lane = 0
+	}
+}
+
 // slowDown turns an urgent first sending into an ordinary one with all its tries ahead. It reports false for any other job.
 func (j *job) slowDown() bool {
 	if !j.urgent || j.header.Attempt > 0 {

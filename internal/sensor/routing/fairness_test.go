@@ -132,3 +132,32 @@ func TestAFirstSendingIsHeldUpByADeadlineThatGrowsWithTheWayItHasCome(t *testing
 		t.Error("a sending that does not set out at its slot is timed from it")
 	}
 }
+
+// If the lane's one other relay there could not reach storage either, the two would lose a run of alarming readings and few ordinary ones.
+func TestAFirstSendingThatStorageMissesGoesOnThroughAnyLane(t *testing.T) {
+	r, helpers := newRelay(t), map[uint8]bool{}
+	x, _ := r.plan.StorageAt(40)
+	r.x = x - 30
+	for range 20 {
+		r.now = r.plan.TimeOf(roster.Slot{Sensor: r.plan.Members(40)[0] | 1, Period: r.plan.PeriodAt(r.now) + 1})
+		for id := range transceiver.Addr(Lanes) {
+			r.Learn(r.now, 2+id, &Beacon{Fix: transceiver.Fix{X: x - 10, Y: 30}})
+		}
+		r.take(100, alarmingFirst, 1)
+		for ; len(r.sent) > 0; r.sent = r.sent[1:] {
+			f := r.sent[0]
+			if KindOf(f.Payload) != KindReport {
+				continue
+			}
+			_, toRelay := f.To.Sensor()
+			if toRelay {
+				helpers[LaneOf(f.To)] = true
+			}
+			f.Airtime = time.Millisecond
+			r.Sent(r.now, f, toRelay)
+		}
+	}
+	if len(helpers) != Lanes {
+		t.Errorf("it went on only through the lanes %v", helpers)
+	}
+}

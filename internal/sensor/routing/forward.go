@@ -227,6 +227,7 @@ func (r *Router) nextHop(now roster.Time, j *job) (transceiver.Addr, bool) {
 		}
 		// The link may be fading or the node down. One other relay finds out.
 		within = r.plan.Range * lastHop
+		j.leaveLane()
 	} else if next, ok := r.choose(now, j, here, goal, within); ok || j.waits == 0 && !r.schedule.Sleeps() {
 		// Where answers to a solicitation are quick, they come before a sidestep.
 		return next, ok
