@@ -88,7 +88,7 @@
 // The origin hurries an alarming reading, since it alone knows whether a receipt has come.
 //
 //   - Lanes. Relays fall into three lanes by id. Each sending keeps to one lane where it can, so consecutive
-//     sendings share no relay.
+//     sendings share no relay. A period's readings start in all three.
 //   - Couriers. The origin sends its beacon again, as a unicast, to neighbours from the other lanes. They send the
 //     digest at once in a report of their own.
 //

@@ -94,7 +94,8 @@ func (in *intake) forget() {
 	in.recent = [2]recentReports{{map[report.ID]*entry{}, map[slotVia]*entry{}, map[routing.Ref]uint8{}}, in.recent[0]}
 }
 
-// Hear takes a whole report from the node's gateway.
+// Hear takes a whole report from the node's gateway. Reports are logged in the order in which they are heard,
+// since the control center reads from that which of them came late.
 func (n *Node) Hear(now roster.Time, encoded []byte) {
 	n.advance(now)
 	n.radio.heard = n.arrival()

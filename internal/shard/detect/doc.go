@@ -1,5 +1,5 @@
 // Package detect finds the misbehaviour that no signature proves: nodes that
-// lose alarming readings on purpose, and sensors that spoil witness records.
+// lose or delay alarming readings on purpose, and sensors that spoil witness records.
 //
 // Four tests ask whether something is wrong, and blame then asks who. They read
 // nothing but authentic reports. Evidence is dated by the readings' own times, and
@@ -34,6 +34,8 @@
 //
 // # The four tests
 //
+// In the first two, a first sending that comes after its deadline counts as lost: see lateness.go.
+//
 // The comparison finds any number of droppers. The logs show which first sendings were lost, and what they held. An
 // attacker can tell alarming readings from ordinary ones, and the weather cannot. So for each few seconds of each
 // quarter of a subregion, the test takes the number of losses as given, and asks whether too many of them were
@@ -56,6 +58,7 @@
 //
 //   - many relays that drop packets without regard to their values, which looks like weather;
 //   - one that drops only resends, or only one sensor's readings;
+//   - one that holds reports for less than about a second;
 //   - one that sees few alarming readings, since evidence comes only with drops;
 //   - one that says that it is shedding, or attacks where honest relays are;
 //   - a primary that refuses only a few readings while its link is behind, or that has both backups with it;
