@@ -49,7 +49,7 @@ Each row changes one thing in the first. *Untold* counts the times that 0.6.0 as
 
 | Variant | Asks, where 0.6.0 has 670 | Untold | Outcome |
 |---|--:|--:|---|
-| One cell with levels as its lowest steps. A rule for the whole subregion opens the cells that have a third as many high readings as the worst | 683 | 88 | The sketch |
+| One cell with levels as its lowest steps. A rule for the whole subregion opens the cells that have a third as many high readings as the worst | 683 | 88 | The first plan |
 | … opens every cell | 547 | 89 | No. One boil that meets a share then covers 500 m, and 13 more second boils in the tests went untold |
 | … opens those with three high sensors | 727 | 87 | No. Stray readings open cells |
 | … a fifth, not a third | 649 | 86 | No. A flood opens in fewer asks, but strays beside a boil ask: 29 for 24 |
@@ -58,7 +58,7 @@ Each row changes one thing in the first. *Untold* counts the times that 0.6.0 as
 | A cell closes alone, after 30 s of its own calm; after 3 minutes | 722; 703 | 69; 78 | No. It needs a second meaning of "ceased", with its own treatment of silent slots |
 | **Each level has cells of its own** | **717** | **57** | **Chosen** |
 
-The last is the one departure from the sketch. With one step that only rises, a flood that ebbs to a warning and returns to action asks nobody, and its alarm can never ease. With a cell for each level, that return is just a cell that opens.
+The last is the one departure from the first plan. With one step that only rises, a flood that ebbs to a warning and returns to action asks nobody, and its alarm can never ease. With a cell for each level, that return is just a cell that opens.
 
 I had expected a reminder to count from the acknowledgement. A thousand cells would then remind one by one, so reminders fall on the multiples of `remind`. The first can come early, and none comes late.
 

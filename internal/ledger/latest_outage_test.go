@@ -213,7 +213,7 @@ func TestABoilThatBeginsInAnOutageRanksAboveDampGround(t *testing.T) {
 		if p <= begins+1 {
 			return
 		}
-		if worst := o.before(p, true).Places[0]; worst.Subregion != 1 || !worst.PlaceUnknown || *cmp.Or(worst.Mean, worst.SilentMean) < 100 {
+		if worst := o.before(p, true).Places[0]; worst.Subregion != 1 || !worst.PlaceUnknown || worst.Mean == nil || *worst.Mean < 100 {
 			t.Errorf("before period %d, the worst place is %+v", p, worst)
 		}
 	})
@@ -263,7 +263,10 @@ func TestABoilThatDrownsInAnOutageKeepsItsRankAmidASeep(t *testing.T) {
 		return seepAndBoil(500)(metres, p)
 	}, func(o *outage, p roster.Period) {
 		places := o.before(p, true).Places
-		if worst := places[0]; p > boilDrowns+1 && (worst.Subregion != 1 || !worst.SilentBoil || *worst.SilentMean < 135 || worst.Mean != nil && *worst.Mean > 100) {
+		// The seep is so little over the limit that its bands seldom give a present mean.
+		worst := places[0]
+		boilIsPast := worst.SilentBoil && *worst.SilentMean >= 135 && (worst.Mean == nil || *worst.Mean <= 100)
+		if p > boilDrowns+1 && (worst.Subregion != 1 || !worst.PlaceUnknown || !boilIsPast) {
 			t.Errorf("before period %d, the worst place is %+v", p, worst)
 		}
 		for _, place := range places {
@@ -290,7 +293,13 @@ func TestABoilThatIsStillHeardIsNotCalledSilent(t *testing.T) {
 		}
 		return 50 + when(metres >= 500 && metres < 1000, 50) + when(metres >= 1500, 65)
 	}, func(o *outage, p roster.Period) {
-		if worst := o.before(p, true).Places[0]; p > begins+1 && (worst.Subregion != 1 || worst.SilentBoil || *cmp.Or(worst.SilentMean, worst.Mean) < 135) {
+		worst := o.before(p, true).Places[0]
+		boil := worst.Mean
+		// Only after two periods with one sensor heard may the boil's figure be its last one.
+		if p > begins+4 && p%4 == 0 {
+			boil = cmp.Or(worst.SilentMean, worst.Mean)
+		}
+		if p > begins+1 && (worst.Subregion != 1 || worst.SilentBoil || boil == nil || *boil < 135) {
 			t.Errorf("before period %d, the worst place is %+v", p, worst)
 		}
 	})

@@ -18,7 +18,10 @@ func TestANodeWithNoBackupGivesNotesOnlyWhileTheControlCenterHearsIt(t *testing.
 		for i := range 8 {
 			own, neighbours = r.reading(self, i), r.reading(2, i)
 			r.receipts = nil
-			r.log(own, neighbours)
+			if r.log(own, neighbours) == nil {
+				t.Fatal("the readings were left for a later sync")
+			}
+			// Notes for the earlier readings, which are synced, may come at any time.
 			if slices.ContainsFunc(r.receipts, func(x report.Receipt) bool { return x.Slot == own.Slot || x.Slot == neighbours.Slot }) {
 				t.Fatal("a note came before the sync")
 			}

@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/catchup"
@@ -211,6 +212,17 @@ func TestABatchThatCameBeforeALinkBrokeIsEntered(t *testing.T) {
 	r.arrive(2, message.Message{Push: b})
 	if r.Disconnected(r.now(), r.primary.addr); !r.sub.data.Has(b.Head) {
 		t.Error("it is lost")
+	}
+}
+
+func TestTheTimeThatAReplyWaitsForTheLockIsNotHeldAgainstItsNode(t *testing.T) {
+	r := newRig(t)
+	r.arrive(2, message.Message{Status: &message.Status{}})
+	if r.after(time.Second); r.grace() != time.Second {
+		t.Errorf("after a second's wait, it excuses %v", r.grace())
+	}
+	if r.takeAll(); r.grace() != 0 {
+		t.Errorf("with nothing waiting, it excuses %v", r.grace())
 	}
 }
 

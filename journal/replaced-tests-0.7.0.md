@@ -1,0 +1,46 @@
+# Tests that 0.7.0 replaced, read a second time
+
+A test that its own author replaces may have been bent to pass. A model that wrote none of these changes read each change
+to an existing test, checker rule, drill, planted bug and promise since the packages were moved. Renames are left out here.
+[Earlier releases](replaced-tests.md) have their own entry.
+
+## Tightened
+
+| Test | Was too loose because | Now |
+|---|---|---|
+| `TestABoilThatBeginsInAnOutageRanksAboveDampGround` | A boil that is heard in every period could be shown with only a past figure | It wants a present mean again |
+| `TestABoilThatIsStillHeardIsNotCalledSilent` | The same | A present mean, but for the one period in four that follows two with a single sensor heard |
+| `TestANodeWithNoBackupGivesNotesOnly…` | It looked only for the newest readings' notes before a sync. A reading that had gathered for a later batch would have escaped it | Each reading must be in a batch before that sync |
+| `TestInARush…APileOfRepliesShows` | It went with its code. Nothing then tested that a reply's wait for the lock is the process's own fault | `TestTheTimeThatAReplyWaitsForTheLock…` |
+
+## Behaviour that is given up
+
+| Change | What is given up, and what still holds |
+|---|---|
+| `TestABoilThatDrownsInAnOutage…` allows no present mean. Two more outage tests, and those of the command and the API, expect `place_unknown` | [A band has no place](bugs/band-credited-to-an-old-place.md), so a seep that is just over the limit has no present figure in an outage. Ranks and bounds are the same |
+| `TestEveryViewAgrees…` no longer equates the places' `over` with the sensors' | Places count unlocated sensors apart. The difference is bounded by the alarming bands, and the other counts are still exact |
+| P119, P141, P292 and P365; the drill `turns`; `TestATokenThatIsRevokedWhileItsRequestArrives…` | An action, a list, a new disk and a setting [need only some shards](quorums.md). A shard that has not heard of a revocation may take that token. Each new rule has a test. P62 is stricter |
+| `TestConsoleKeepsTheAnswerOnThePage…` | It demanded [the bug](bugs/kept-answer-was-asked-again.md). Its successor compares the whole answer |
+| Six tests of records that only 0.5.0 read after going back | That code is gone. The test that words change no notice's id is kept |
+| Tests of kept text and of large excerpts; of answers left plain under load; of `POST /v1/readings` giving 405; a relay's thresholds for packs | Those mechanisms or numbers are replaced, and the new ones are pinned as closely |
+| The checker leaves a lost shard out of guards and figures until its takeover is due, and viewers out of the staff's waits | Only the new scenarios have either. No promise is excused |
+
+## As strict, or stricter
+
+| Change | Why |
+|---|---|
+| `TestSensorsBehindAFullPathAreOnlyUnheard` times the alarm from when the path is full, and allows 205 s | By that measure the earlier code took 197 s where its old limit left 9 s, so the slack is the same. The limit of 5 min 30 s stays, and the old one was still met |
+| `TestKnownIssueANodeIsUnavailableWhileAllEight…` wants a sensor in range for half of the limit, not for an instant | The old test was wrong. A node hails only in the second half, so it passed by chance |
+| `TestKnownIssueUnderSteadyLoadARowIsShown…` tries three moments | It still demands the failure |
+| `TestADangerIsToldBeforeTheProcessHasCaughtUp…` | Which replica judges first is chance. Now neither may be ready |
+| `TestAlarmsThatKeepChanging…`; the three tests of `Among`; `TestRandomStoriesLeaveNothingUncovered` | The same assertions. The last judges from fresh tallies that remember nothing |
+| `TestABackupConfirmsOnly…` also counts a reply before the sync | A batch that is on disk already needs no sync. The planted `backup-replies-before-sync` covers a new one |
+| The checker's matching of rows, and its sums of streams | Each row still has its value, place and uniqueness checked, and each absent reading its cause. It also checks overviews, `latest` and lapses, and counts a silent stream's readings as late |
+| The planted bugs | Each quote follows its code. One is new |
+
+## The new code
+
+The same model read the new code for a wrong `complete`, a lost reading, a wrong row or a missed flood, and found none:
+forwarding off the lock, the wait for syncs, group commit, wait notes, the chain after an outage, excerpts, sheets, compressed blocks, sums, findings and tallies.
+The random tests that compare the ledger's shared results with plain ones passed on 12 to 500 fresh seeds each.
+No test held the stamps against sealing, so `TestAPeriodWhoseStampIsUnchanged…` now does. That was reading and unit tests, with no run of a network.
