@@ -32,6 +32,13 @@ These are single runs of 5 subregions in virtual time. The sensor's patience is 
 We chose 0.7 s and 0.45 s. I expected the longer patience to cost the p99 wherever over 1% of first sendings are lost, and planned a switch that turned gathering off there. It was not needed, since the air is also a tenth emptier.
 In the end-to-end storm the p99 was 2.3 s with and without. With masking in every subregion it was 2.0 s both ways, and attacked readings took 1.3 s in place of 1.0 at the median, and 2.7 in place of 2.6 at p99.
 
+On a slow link the p99 did suffer, since the slowest readings there are those that lose a packet, however soon they came. So the age is now shortened by the link's round trip.
+
+| 6 subregions: p99; a node's MB a day | 0.6.0 | Always 0.7 s | Less the round trip |
+|---|--:|--:|--:|
+| `storm-cellular` | 1.2 s; 803 | 1.3 s; 651 | 1.1 s; 678 |
+| `satellite` | 1.5 s; 773 | 1.7 s; 652 | 1.5 s; 754 |
+
 The median is the price. It is paid only from 1.5 alarming readings a second, so `peak` does not pay it. A sensor goes by its neighbours' share, so among few sensors it is patient although its node does not gather.
 
 ## The result, and what stands in the way

@@ -79,6 +79,11 @@ Three minutes without any link, in a 95% flood, left two faults.
 
 I had expected the second rule to cost the trains a fifth of their room. With 16 subregions from link to link and 60% alarming, it took the share that came out from 95.9 to 95.2% near a link, and from 92.9 to 91.7% far from one. 0.6.0 has 93.6 and 89.6%.
 
+## On real processes
+
+40 subregions were half flooded, each replica was held to 0.073 of a core, which is 1.2 times its need, and both were paused for 15 s. In two runs, 0 and 7% of parts were `unavailable` in the second 15 s after the pause, and none later.
+That is with the control center's changes too. With these alone it stayed down, since that share was then less than the flood itself took.
+
 ## What is left
 
 Trains are now most of the air in a long pause, and their digests are most of what the control center must catch up on. An alarming reading with no receipt must board them, since nothing else gets past a captured primary and a dead backup.

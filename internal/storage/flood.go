@@ -42,5 +42,6 @@ func (n *Node) gathersUntil(h *report.Header) steady.Time {
 		return n.now
 	}
 	age := max(0, n.leveeTime().Sub(n.Plan.TimeOf(h.Slot)))
-	return n.now.Add(roster.FloodWait - age)
+	// On a slow link the slowest readings are those that lose a packet there, however soon they came. That costs a round trip.
+	return n.now.Add(roster.FloodWait - n.usual/2 - age)
 }
