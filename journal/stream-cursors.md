@@ -61,6 +61,8 @@ So the target of 0.01 core is met from the second stream on, and missed for a st
 
 To merge a label of other shards' sheets takes 0.09 ms for 16 subregions, 1.3 ms for 200, and 11 ms for a national flood of 1,600 (`BenchmarkALabelOfAFlood`). No real network of that size was tried.
 
+**Across shards**, `levee bench surge --subregions 48 --set deployment.shard_size=8 --set filling=1m --warmup 90s --for 4m --seed 8123` broke no promise in 11,738 labels, with slow processes, lost links, a crowd and a lost shard. Labels were at most 0.75 s apart, and 0.14 s old at p99. Its 13 streams had 5 breaks, which I did not trace: both processes of one shard were wiped.
+
 ## A label that was 2.8 s old
 
 The checker had found such labels under overload. I traced them by reading, and did not make them happen again. The bounds fit [the earlier guess](streams.md#labels-from-a-starved-process). A process that waits for its own lock reads its probes' replies late, and takes that for a round trip of up to 1 s.
