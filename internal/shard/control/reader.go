@@ -38,6 +38,7 @@ func (rd *reader) enter(sub *subregion, b *signedlog.Batch) []ledger.Verified {
 		return nil
 	}
 	reports := rd.ledger.Verify(b)
+	rd.detector.BeginBatch(sub.index, b.Head.Incarnation)
 	for _, t := range reports {
 		if !t.Revoked {
 			rd.detector.Report(rd.clock.Now(), sub.index, t.Report, t.Witnessed, rd.blameable(t))

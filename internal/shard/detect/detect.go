@@ -61,11 +61,11 @@ const (
 
 type subregion struct {
 	index int
-	// logged and loggedBefore are the times of the two newest readings in its storage node's log.
-	logged, loggedBefore roster.Time
+	// logged is the time of the newest reading in its storage node's log, and
 	// troubled is when that node was last not known to be well.
-	troubled roster.Time
-	arrears  arrears
+	logged, troubled roster.Time
+	clock            logClock
+	arrears          arrears
 	// deadEndUntil is how long a relay's losses may be due to a dead end ahead of it.
 	deadEndUntil roster.Time
 	// shedUntil is how long its relays may be refusing repeats: see shedding.go.
@@ -127,7 +127,8 @@ func (d *Detector) Report(now roster.Time, logger int, r *report.Report, witness
 		s.early = max(s.early, r.Period+1)
 		return
 	}
-	log.noteLogged(taken)
+	log.logged = max(log.logged, taken)
+	log.clock.note(taken)
 	if r.Trail.Shedding {
 		d.takeShedding(home, taken)
 	}
@@ -176,10 +177,7 @@ func (d *Detector) takeReading(now roster.Time, log, home *subregion, s *sensor,
 	} else if r.TellsOfAlarm(d.plan) {
 		content = witnessing
 	}
-	came := notYet
-	if r.Attempt == 0 {
-		came = d.timingOf(log, &r.Header, d.plan.TimeOf(r.Slot))
-	}
+	came := d.timingOfReading(log, &r.Header)
 	var account *reportTrace
 	if content == alarming {
 		account = d.traceArrival(now, r, came)

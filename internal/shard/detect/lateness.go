@@ -5,12 +5,13 @@ import (
 
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 // A relay that holds a first sending back does the harm of one that drops it, so a late one counts as lost.
 //
-// No server's clock says what is late. A storage node logs reports in the order in which it hears them, and a log is
-// read in its order. So a sending came after the slot of every reading that is before it in the log. Whatever delays
+// No server's clock says what is late. A storage node logs reports in the order in which it hears them, and a chain is
+// read in its order. So a sending came after the slot of every reading that is before it in its chain. Whatever delays
 // storage, the backhaul or the control center delays them all, and changes nothing.
 //
 // An alarming reading is late only if its own sensor lost patience too, and sent it again. Then no wrong date on it, or
@@ -19,12 +20,25 @@ import (
 // Honest relays take no note of a first sending that is past the deadline. So the notes end at the relay that held
 // it, just as they do at one that dropped it, and those that carried it afterwards are never charged.
 
-// noteLogged takes the time of a reading in the subregion's log.
-func (s *subregion) noteLogged(taken roster.Time) {
-	if taken != s.logged {
-		s.loggedBefore = max(s.loggedBefore, min(s.logged, taken))
+// logClock is the times of the two newest readings in the chain that is being read.
+type logClock struct {
+	chain          signedlog.Incarnation
+	newest, second roster.Time
+}
+
+func (c *logClock) note(taken roster.Time) {
+	if taken != c.newest {
+		c.second = max(c.second, min(c.newest, taken))
 	}
-	s.logged = max(s.logged, taken)
+	c.newest = max(c.newest, taken)
+}
+
+// BeginBatch must be called before the reports of each batch in storage node logger's log. Only a chain
+// is read in its order: a new one passes a backlog, whose readings are none the later for that.
+func (d *Detector) BeginBatch(logger int, chain signedlog.Incarnation) {
+	if d.followed.Contains(logger) && d.subregion(logger).clock.chain != chain {
+		d.subregion(logger).clock = logClock{chain: chain}
+	}
 }
 
 // timing says how a first sending arrived. Where several copies did, the greatest value holds.
@@ -41,10 +55,23 @@ const (
 func (d *Detector) timingOf(log *subregion, h *report.Header, setOut roster.Time) timing {
 	metres := math.Abs(float64(h.X)-128) / 256 * d.plan.Length
 	// One that is in a backup's log took the long way on purpose.
-	if log.index == h.Subregion && log.loggedBefore.Sub(setOut) > d.schedule.Deadline(metres/d.plan.Range) {
+	if log.index == h.Subregion && log.clock.second.Sub(setOut) > d.schedule.Deadline(metres/d.plan.Range) {
 		return late
 	}
 	return inTime
+}
+
+// timingOfReading is timingOf for any sending of a reading.
+func (d *Detector) timingOfReading(log *subregion, h *report.Header) timing {
+	switch taken := d.plan.TimeOf(h.Slot); {
+	case h.Attempt > 0:
+		return notYet
+	case h.Alarming(d.plan):
+		return d.timingOf(log, h, taken)
+	default:
+		// An ordinary report does not pick the relays that wake soonest, so it is slower by more than this.
+		return d.timingOf(log, h, taken.Add(d.schedule.WakeTime()))
+	}
 }
 
 // heldUp reports whether a reading's first sending arrived, but counts as lost.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
 )
 
 // hold has the relays keep each alarming reading for the given time.
@@ -102,7 +103,7 @@ func TestWhatIsLate(t *testing.T) {
 		k, r := newDesk(t), reading(gauge, 0, true, 0)
 		r.X = c.x
 		for _, by := range c.newer {
-			k.sub().noteLogged(k.plan.TimeOf(r.Slot).Add(by))
+			k.sub().clock.note(k.plan.TimeOf(r.Slot).Add(by))
 		}
 		if got := k.detector.timingOf(k.sub(), &r.Header, k.plan.TimeOf(r.Slot)) == late; got != c.late {
 			t.Errorf("%s: late is %v", name, got)
@@ -128,7 +129,7 @@ func TestALateFirstSendingCountsOnceItsSensorHasResent(t *testing.T) {
 			r := reading(gauge, 1, true, 0)
 			switch arrival {
 			case late:
-				k.sub().loggedBefore = k.plan.TimeOf(r.Slot).Add(2 * time.Second)
+				k.sub().clock.second = k.plan.TimeOf(r.Slot).Add(2 * time.Second)
 			case resend:
 				r.Attempt = 1
 			}
@@ -154,7 +155,7 @@ func TestALateCourierCountsOnlyIfItsStartIsKnown(t *testing.T) {
 		if c.readingResent {
 			k.take(reading(gauge, 1, true, 1))
 		}
-		k.sub().loggedBefore = k.plan.TimeOf(r.Slot).Add(2 * time.Second)
+		k.sub().clock.second = k.plan.TimeOf(r.Slot).Add(2 * time.Second)
 		carried := reading(gauge+1, 0, false, 0)
 		carried.HasReading = false
 		k.take(carried, r)
@@ -184,5 +185,21 @@ func TestALateCourierIsEvidenceButNamesNobody(t *testing.T) {
 	}
 	if suspects := blame(trials); len(suspects) > 0 {
 		t.Errorf("blamed %v", suspects)
+	}
+}
+
+func TestABacklogThatANewChainHasPassedIsNotLate(t *testing.T) {
+	k := newDesk(t)
+	old := signedlog.Incarnation(1)
+	k.detector.BeginBatch(watched, old)
+	k.take(reading(gauge, 0, false, 0))
+	k.detector.BeginBatch(watched, old.Next())
+	k.take(reading(gauge+2, 2, false, 0))
+	k.take(reading(gauge+4, 2, false, 0))
+	k.detector.BeginBatch(watched, old)
+	k.take(reading(gauge, 1, true, 0))
+	k.take(reading(gauge, 1, true, 1))
+	if got := k.counted()[alarming]; got != (sample{1, 0}) {
+		t.Errorf("counted %+v", got)
 	}
 }
