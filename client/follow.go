@@ -63,7 +63,7 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 	var asked atomic.Pointer[time.Time]
 	asked.Store(new(time.Now()))
 	connected := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { asked.Store(new(time.Now())) }}
-	body, err := f.client.openStream(httptrace.WithClientTrace(ctx, connected), s.base, f.path, f.id)
+	body, trip, err := f.client.openStream(httptrace.WithClientTrace(ctx, connected), s.base, f.path, f.id)
 	if err != nil {
 		return err
 	}
@@ -90,7 +90,7 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 	lines := bufio.NewReaderSize(watchedReader{body, quiet, patience}, 16<<10)
 	lag := lateness{began: time.Now()}
 	f.heldUp = 0
-	if due := asked.Load().Add(firstWait + 2*f.client.RoundTrip()); due.Before(lag.began) {
+	if due := asked.Load().Add(firstWait + 2*trip); due.Before(lag.began) {
 		lag.began = due
 	}
 	// While it looks for a better server than a degraded one, the first events wait for their label.
@@ -192,7 +192,7 @@ func (f *follower) handLabel(ctx context.Context, label *api.Labeling, within ti
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	label.Missed = f.missed
-	if taken = f.hand(ctx, arrival{event: api.Event{Label: label}}); taken {
+	if taken = f.hand(ctx, arrival{event: api.Event{Label: label}, stale: time.Now().Add(within)}); taken {
 		f.missed = nil
 	}
 	return taken
@@ -241,20 +241,21 @@ func (l *lateness) of(label *api.Labeling) time.Duration {
 	return age - l.promptest
 }
 
-func (c *Client) openStream(ctx context.Context, base, path, id string) (io.ReadCloser, error) {
+// openStream also returns the round trip to storage that this response gives. That of the client's other answers may be an overloaded server's own delay.
+func (c *Client) openStream(ctx context.Context, base, path, id string) (_ io.ReadCloser, trip time.Duration, _ error) {
 	var n need
 	defer n.end()
 	resp, err := c.send(n.traced(ctx, new(httptrace.ClientTrace)), base, request{method: http.MethodGet, path: path, stream: true, lastEventID: id})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if resp.StatusCode == http.StatusOK {
 		c.noteRoundTrip(resp.Header)
-		return resp.Body, nil
+		return resp.Body, roundTripIn(resp.Header), nil
 	}
 	defer resp.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 1<<20)) // the status alone will do
-	return nil, problemIn(resp.StatusCode, text)
+	return nil, 0, problemIn(resp.StatusCode, text)
 }
 
 // watchedReader runs a timer only while it waits for bytes.

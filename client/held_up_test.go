@@ -19,6 +19,10 @@ func TestALabelThatIsHeldUpAtEitherEndIsPassedOver(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/overloaded" {
+					w.Header().Set(api.RoundTripHeader, "1000")
+					return
+				}
 				asked, label := time.Now(), api.Complete
 				time.Sleep(held.server)
 				for fmt.Fprint(w, answerEvent); r.Context().Err() == nil; asked, label = time.Now(), api.Suspect {
@@ -31,6 +35,10 @@ func TestALabelThatIsHeldUpAtEitherEndIsPassedOver(t *testing.T) {
 			c, err := client.New(client.Config{Servers: []string{s.URL}})
 			if err != nil {
 				t.Fatal(err)
+			}
+			// What an earlier answer said of the round trip to storage excuses no stream.
+			if _, err := c.Do(t.Context(), http.MethodGet, "/overloaded", nil); err != nil || c.RoundTrip() != time.Second {
+				t.Fatal(c.RoundTrip(), err)
 			}
 			for e, err := range c.Events(t.Context(), api.StreamQuery{}) {
 				if err != nil && !errors.Is(err, client.ErrNoLabel) {

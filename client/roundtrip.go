@@ -20,6 +20,10 @@ func (c *Client) noteRoundTrip(h http.Header) {
 	if h.Get(api.LabelHeader) == "" && h.Get(api.RoundTripHeader) == "" {
 		return // not an answer
 	}
+	c.roundTrip.Store(int64(roundTripIn(h)))
+}
+
+func roundTripIn(h http.Header) time.Duration {
 	milliseconds, _ := strconv.ParseUint(cmp.Or(h.Get(api.RoundTripHeader), "0"), 10, 16)
-	c.roundTrip.Store(int64(min(time.Duration(milliseconds)*time.Millisecond, longestRoundTrip)))
+	return min(time.Duration(milliseconds)*time.Millisecond, longestRoundTrip)
 }

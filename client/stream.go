@@ -108,7 +108,8 @@ func (c *Client) events(ctx context.Context, subregions []int, path, id string) 
 		go f.run(ctx)
 		expiry := time.NewTimer(api.LabelPatience)
 		defer expiry.Stop()
-		var trouble error // the latest since the last label
+		var trouble error      // the latest since the last label
+		var missed *api.Missed // of the labels that went stale on their way from the follower
 		for more := true; more; {
 			select {
 			case <-ctx.Done():
@@ -116,6 +117,12 @@ func (c *Client) events(ctx context.Context, subregions []int, path, id string) 
 			case <-expiry.C:
 				more = yield(api.Event{}, noLabel(trouble))
 			case a := <-f.arrivals:
+				if l := a.event.Label; l != nil {
+					if missed = missed.Join(l.Missed); time.Now().After(a.stale) {
+						continue
+					}
+					l.Missed, missed = missed, nil
+				}
 				switch {
 				case a.err == nil:
 					more = yield(a.event, nil)
@@ -147,6 +154,8 @@ func noLabel(trouble error) error {
 type arrival struct {
 	event api.Event
 	err   error
+	// stale is set for a label, and is when it may no longer be yielded.
+	stale time.Time
 }
 
 // follower keeps one stream connected to some server.

@@ -69,6 +69,7 @@ The checker had found such labels under overload. I traced them by reading, and 
 It allowed a round 1 s and two such trips. It also told the Go client of that trip, which then allowed a first label two more. Later labels the client would have passed over, but that run had 129 breaks, and so as many first labels.
 
 Now a process goes by the least round trip of the last five to ten minutes, both for what it tells a stream's client and for a label's life. It looks at a label again as it writes it to each reader, and leaves out a stale one, whose `missed` goes with the next.
+That was not enough. A starved run of 1,000 subregions still had a few stale labels. The likely cause is that the Go client judged a first label by the round trip of its latest ordinary answer. It now goes by the stream's own response, and looks at each label once more as it yields it. A test shows the first of those, but that run has not been repeated.
 The first label is always written, since clients measure their lateness from it. If the answer is stale before it is begun, the reader is refused.
 
 ## Readings that never reached a stream
