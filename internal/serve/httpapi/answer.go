@@ -256,7 +256,7 @@ func (s *Server) gatherParts(c *call, pending *control.PendingQuery, q query.Que
 			}
 			held = bytes
 		}
-		if len(a.Readings)+len(a.Gaps)+shared.Len()+len(shared.Cuts()) > limit {
+		if len(a.Readings)+len(a.Gaps)+len(shared.Cuts())+asEntries(shared.Len()) > limit {
 			return tooMany(limit)
 		}
 		if !c.permit.TurnOver() {

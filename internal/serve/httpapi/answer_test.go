@@ -196,6 +196,13 @@ func TestAnAnswerIsWholeOrAnError(t *testing.T) {
 	}
 
 	for limit, refused := range map[int]bool{entries: false, entries - 1: true} {
+		if _, err := s.gather(callWith(t.Context(), plenty), q, nil, limit); (err != nil) != refused {
+			t.Errorf("%d entries, at most %d: %v", entries, limit, err)
+		}
+	}
+	// Five rows on a list take the memory of two readings.
+	listed := len(whole.Gaps) + (2*len(whole.Readings)+4)/5
+	for limit, refused := range map[int]bool{listed: false, listed - 1: true} {
 		shared := new(excerpt.List)
 		if _, err := s.gather(callWith(t.Context(), plenty), q, shared, limit); (err != nil) != refused || !refused && shared.Len() == 0 {
 			t.Errorf("%d entries, at most %d: %d are shared, %v", entries, limit, shared.Len(), err)
@@ -232,7 +239,7 @@ func TestAnAnswerIsWholeOrAnError(t *testing.T) {
 		t.Errorf("after its client has left: %v", err)
 	}
 	q.Subregions = nil // so that the last check is the only one
-	if err := outlasting(callWith(t.Context(), plenty), sharing(entries+1), func() {}); statusOf(err) != http.StatusBadRequest {
+	if err := outlasting(callWith(t.Context(), plenty), sharing(5*entries/2+1), func() {}); statusOf(err) != http.StatusBadRequest {
 		t.Errorf("with a row too many: %v", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger"
+	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/serve/export"
 )
@@ -58,6 +59,12 @@ func tooMany(limit int) error {
 	p := problem(http.StatusBadRequest, "the answer would have to keep more than %d gaps and readings in memory: ask for a narrower range of values, a shorter window or fewer subregions", limit)
 	p.Type = api.TooManyProblem
 	return p
+}
+
+// asEntries returns how many readings take the memory of so many rows on an excerpt.List.
+func asEntries(listed int) int {
+	const readingBytes = 40
+	return (listed*excerpt.RowBytes + readingBytes - 1) / readingBytes
 }
 
 func checkEntries(a *api.Answer, limit int) error {

@@ -17,7 +17,7 @@ import (
 // the gaps, and how many rows each part has. Then those rows are read again, and sent as they come.
 
 const (
-	// longFrom is the most readings and gaps of an answer that is made at once.
+	// longFrom is the most readings and gaps of an answer that is made at once. Rows on a list count for less, so ten minutes of a flooded shard fit.
 	longFrom = 200_000
 	// A piece has about pieceRows rows, and up to about twice as many, whose text fits in pieceText bytes.
 	pieceRows, pieceText = 8_000, 2 << 20
