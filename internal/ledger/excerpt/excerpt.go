@@ -1,8 +1,8 @@
 // Package excerpt holds an answer's rows and silences in a compact form, from the ledger's lock until they are written out.
 //
 // The rows are the answer's own copy, so no later change to the ledger can reach them, and a slow reader
-// keeps nothing of the ledger's in memory. Their text is not kept, since writing it takes no longer
-// than fetching it would. See journal/flooded-answers.md. Silences, and their text, are shared among answers.
+// keeps nothing of the ledger's in memory. Their text is not kept, since a flood's takes
+// longer to fetch than to write. See journal/flooded-answers.md. Silences, and their text, are shared among answers.
 package excerpt
 
 import (

@@ -14,7 +14,7 @@ import (
 
 // A flood's answer is nearly all rows, and those differ only in four numbers. Each value and each place is
 // spelt once for all answers, and the words between the numbers once for each hour of a subregion. A row is then
-// nine copies of a fixed size, each of which overwrites what was too much of the last. See journal/flooded-answers.md.
+// a few copies of a fixed size, each of which overwrites what was too much of the last. See journal/flooded-answers.md.
 
 // rowWords are what stands around the numbers of a subregion's rows in one format.
 type rowWords struct {
