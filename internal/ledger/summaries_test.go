@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -203,5 +204,30 @@ func TestSummariesChangeNoLatestReadingOrPlace(t *testing.T) {
 	}
 	if divided < 100 {
 		t.Errorf("only %d answers had a divided subregion", divided)
+	}
+}
+
+// Readers leave summaries for each other while the writer changes what they rest on. None may outlive that.
+func TestReadersSideBySideLeaveNoStaleSummary(t *testing.T) {
+	s := newReporting(t, 2, 40, 18*time.Minute)
+	askAll := func(q query.Query) []any {
+		return []any{s.series(q, time.Minute), s.latest(q, query.Latest{ByPlace: true}), s.latest(q, query.Latest{Top: 3})}
+	}
+	for step := range 40 {
+		q := s.query(15 * time.Minute)
+		var readers sync.WaitGroup
+		for range 3 {
+			readers.Go(func() { askAll(q) })
+		}
+		for range 5 {
+			s.stir()
+		}
+		readers.Wait()
+		got := askAll(q)
+		s.afresh(func() {
+			if fresh := askAll(q); !reflect.DeepEqual(got, fresh) {
+				t.Fatalf("step %d: %s", step, difference(got, fresh))
+			}
+		})
 	}
 }
