@@ -82,4 +82,6 @@ With the end node dead, up to a tenth of its readings were no rows after one to 
 | Packs of three, by themselves | 3, 4, 12, 88 |
 | **The first and the last together** | **2, 6, 8, 10** |
 
+On real processes 22 of 616 were missing.
+
 `levee study days dead-end dead-two --for 25m --backhaul cellular --seed 77` then had 99.4 and 96.3% of readings as rows within five minutes, against 98.2 and 95.5%.

@@ -79,6 +79,8 @@ Three minutes without any link, in a 95% flood, left two faults.
 
 I had expected the second rule to cost the trains a fifth of their room. With 16 subregions from link to link and 60% alarming, it took the share that came out from 95.9 to 95.2% near a link, and from 92.9 to 91.7% far from one. 0.6.0 has 93.6 and 89.6%.
 
+A stall of all storage gives no notes, and showed the same fault: 30 to 60 s after a stall of 49 s, only 81% of alarming readings were rows within 5 s. So a receipt now counts as such a note does, for two minutes. In a power cut those first sendings are wasted. In one run with 12 subregions from link to link, 97.6 and 96.8% came out, near and far, against 97.8 and 98.3%.
+
 ## On real processes
 
 40 subregions were half flooded, each replica was held to 0.073 of a core, which is 1.2 times its need, and both were paused for 15 s. In two runs, 0 and 7% of parts were `unavailable` in the second 15 s after the pause, and none later.

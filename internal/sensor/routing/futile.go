@@ -83,6 +83,6 @@ func (r *Router) givesWay(now roster.Time, h *report.Header, holder uint8) bool 
 		(holder != 0 && !r.Affords(now, futileFailover) || !keepsRank && r.pressure(now).refuses(backlog))
 }
 
-// A primary that is only cut off logs what it hears, and shows that the moment its link is back. So even in a flood, the first
-// try of an alarming reading keeps its rank for loggingFor periods after a relay has seen such a node's note.
+// A primary that is only cut off logs what it hears, and shows that the moment its link is back. One that has only stalled is soon back.
+// So even in a flood, the first try of an alarming reading keeps its rank for loggingFor periods after a relay has seen a primary answer.
 const loggingFor = 4

@@ -72,7 +72,7 @@ type Router struct {
 	rebooted bool
 	// receiptsUntil is a period after the last receipt came by.
 	receiptsUntil roster.Time
-	// loggingUntil is loggingFor periods after the last custody note of a primary came by.
+	// loggingUntil is loggingFor periods after the last receipt or custody note of a primary came by.
 	loggingUntil roster.Time
 	// longWayUntil counts the answers that have come the long way: see OnLongWay.
 	longWayUntil roster.Time
@@ -238,7 +238,8 @@ func (r *Router) learnFrom(now roster.Time, s Stub) {
 	}
 	if !s.Custody {
 		r.receiptsUntil = now.Add(r.plan.Period)
-	} else if !r.paths.failsOver(s) {
+	}
+	if !r.paths.failsOver(s) {
 		r.loggingUntil = now.Add(loggingFor * r.plan.Period)
 	}
 	if r.paths.cameLongWay(s) {
