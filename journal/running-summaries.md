@@ -59,7 +59,11 @@ On real processes, with `storm --past 2h`, the dry network of 200 subregions and
 | A series of an hour by the minute | 100, 101, 153 | 12.7 to 18.2 | 200 |
 | An overview of ten minutes | 1,137 to 1,857 | 0.8 to 1.1 | |
 
-**Neither target has been shown.** The gate gives queries three cores of four, which by those costs would be 1,200 to 1,360 and 165 to 235. A flooded shard of full size did not keep up on those 4 cores while it read its past, so it was measured only by the benchmark.
+With two cores of its own, and all else on the other two, it gave 593, 727 and 748 of the first, and 101, 112 and 112 of the second.
+
+**Neither target has been shown on 4 cores.** The gate gives queries three cores of four, which by those costs would be 1,200 to 1,360 and 165 to 235. A flooded shard of full size did not keep up on those 4 cores while it read its past, so it was measured only by the benchmark.
+
+`levee bench flood --subregions 24 --warmup 90s --for 60s --seed 7511` then checked 10,958 answers, overviews and `latest`s among them, and found no broken promise.
 
 ## What stands in the way
 
