@@ -66,7 +66,7 @@ func TestAFewRestartsHaveAnAlarmIfItIsAlarmingReadingsThatTheyTake(t *testing.T)
 		for p := roster.Period(60); p < 120; p++ {
 			dropping := p%20 >= 10 && p%20 < 13
 			r.at(r.Plan.PeriodStart(p+1) - 1)
-			for _, id := range r.Plan.Members(2)[:200] {
+			for _, id := range r.inSlotOrder(2) {
 				rep := &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: p}, Subregion: 2, HasReading: true, Value: 500}}
 				high := (dropping || crash) && id%4 == 1 && roster.Period(id/4%3) == p%3
 				if high {

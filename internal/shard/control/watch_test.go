@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -120,6 +121,12 @@ func TestSilenceIsJudgedOnlyFromALogThatHasBeenRead(t *testing.T) {
 	}
 }
 
+// inSlotOrder returns a subregion's sensors in the order in which its log has their readings, if none is late.
+func (r *rig) inSlotOrder(subregion int) []roster.SensorID {
+	ids := slices.Values(r.Plan.Members(subregion)[:r.Plan.Sensors[subregion]])
+	return slices.SortedFunc(ids, func(a, b roster.SensorID) int { return cmp.Compare(r.Plan.Phase(a), r.Plan.Phase(b)) })
+}
+
 // Every storage node is well, but subregion 2's alarming readings need a resend.
 func TestTheDetectorsFindingOpensAndClosesAnAlarm(t *testing.T) {
 	for name, tc := range map[string]struct {
@@ -134,7 +141,7 @@ func TestTheDetectorsFindingOpensAndClosesAnAlarm(t *testing.T) {
 		r.watcher.WatchNode(r.sub.index)
 		for p := roster.Period(60); p < 66; p++ {
 			r.at(r.Plan.PeriodStart(p+1) - 1)
-			for _, id := range r.Plan.Members(2)[:200] {
+			for _, id := range r.inSlotOrder(2) {
 				rep := &report.Report{Header: report.Header{Slot: roster.Slot{Sensor: id, Period: p}, Subregion: 2, HasReading: true, Value: 500}}
 				if id%4 == 1 && p >= 63 && roster.Period(id/4%3) == p%3 {
 					rep.Value, rep.Attempt = 900, 1
