@@ -53,7 +53,7 @@ The notes then end at the holder as they do at a dropper, and the rules against 
 
 Twelve relays that hold for 4 s, 1 s and 0.5 s raised an alarm in 8, 8 and 0 runs of 8, at medians of 15 and 31. Three that hold, rove and lie raised none in 8 runs, and three such that drop raised 4.
 In the table's first eight rows, 2 of 316 names for holders were of honest relays. Forty holders that lie got 6 honest ones among 26 names, and forty droppers that lie 7 among 53.
-On real processes, 12 holders in one of four flooded subregions raised an alarm about 90 s after they began, and the others had none. That was one run.
+On real processes, 12 holders in one of four flooded subregions raised an alarm about 40 s after they began, and the others had none. That was one run.
 
 "Drop" and "hold" were both measured with [the lanes spread](bugs/honest-flood-accused-in-an-outage.md). That change alone finds no holder, and takes 40 droppers in a flood from 40 runs to 38.
 

@@ -135,11 +135,11 @@ func TestAFirstSendingIsHeldUpByADeadlineThatGrowsWithTheWayItHasCome(t *testing
 
 // If the lane's one other relay there could not reach storage either, the two would lose a run of alarming readings and few ordinary ones.
 func TestAFirstSendingThatStorageMissesGoesOnThroughAnyLane(t *testing.T) {
-	r, helpers := newRelay(t), map[uint8]bool{}
-	x, _ := r.plan.StorageAt(40)
-	r.x = x - 30
-	for range 20 {
-		r.now = r.plan.TimeOf(roster.Slot{Sensor: r.plan.Members(40)[0] | 1, Period: r.plan.PeriodAt(r.now) + 1})
+	helpers := map[uint8]bool{}
+	for period := range roster.Period(20) {
+		r := newRelay(t) // one with a record of strikes would leave the lane for that reason
+		x, _ := r.plan.StorageAt(40)
+		r.x, r.now = x-30, r.plan.TimeOf(roster.Slot{Sensor: r.plan.Members(40)[0] | 1, Period: 101 + period})
 		for id := range transceiver.Addr(Lanes) {
 			r.Learn(r.now, 2+id, &Beacon{Fix: transceiver.Fix{X: x - 10, Y: 30}})
 		}
