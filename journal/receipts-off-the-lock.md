@@ -52,10 +52,46 @@ A list or an action looked at the node every 5 ms while it waited, and took the 
 0.6.0 held a query until no batch near it was unsynced. In a flood that is never, so queries waited for the whole patience of 0.1 to 0.2 s, and then had no protection. Syncs also followed each other without a break, and each had every subregion looked at.
 A query now waits for the batches that were entered by the time that it had its replies: two syncs at most. Syncs that no query waits for are 50 to 100 ms apart, which is how long a streamed row can be unsynced.
 
+That wait was the CPU which the fixes of 0.6.0 had added to a flood. Each build ran once, in turn, on five cores:
+
+```sh
+levee bench masking --subregions 150 --seed 7702 --rate 40 --warmup 30s --for 35s --set everywhere=0 --set watch=0 --set streams=3 \
+  --set 'values.floods=[{subregions: all, at: 5s, rise: 15s, share: 0.5}]'
+```
+
+| Build | Cores of both control processes | Query wait, p99 |
+|---|--:|--:|
+| `f1603248`, before those fixes | 0.58 | 15 ms |
+| 0.6.0 | 0.77 | 16 ms |
+| 0.6.0 with those syncs switched off | 0.59 | 14 ms |
+| Now, with judging from tallies and fewer batches too | 0.55 | 11 ms |
+
+At 1,000 subregions 0.6.0 also had five times the p99. That did not show at this size, where the disk syncs quickly. So it is put down to the same wait only by reading.
+
+## What a flooded shard takes
+
+`levee bench flood --seed 7 --for 60s --set queries=light`, once, on five cores of a busy machine, in the flood's eleventh and twelfth minutes: 0.46 and 0.40 of a core for the two control processes, with the lock held 11% of the time. The query wait was 35 ms at p99.
+The aim is 0.35. In the flood's second minute they took 0.34 and 0.24, and what grows after that was not profiled. The busier one's profile then had no large item:
+
+| Work | Share |
+|---|--:|
+| Sending packets and frames | 18% |
+| The masking detector, which holds the lock for 20 ms once a second | 10% |
+| Judging danger, and other work without the lock | 10% |
+| Signatures; tags | 8%; 3% |
+| Writing the store | 8% |
+| The collector and allocation | 9% |
+| Audits; entering reports | 4%; 3% |
+
+## A loop that never ended
+
+In one overloaded flood, both control processes stopped in the network's fourth minute and spun for good. There was no stack. A search of every open-ended loop found one in `trailFinder.rewind`, also in 0.6.0. It looked five periods back from a carried digest. Before the network's first period that is never reached, and it held the ledger's lock meanwhile. A request for the latest readings sets it off, and the run had 20 consoles.
+`TestTheSearchForACarriedDigestEndsAtANetworksFirstPeriod` hangs on 0.6.0. The look back had gone by then for another reason.
+
 ## Three rules that broke in the collapse of a million sensors
 
 | Rule | Finding |
 |---|---|
 | The watermark is no older than `lag` | The checker's allowance for clocks was too small for those machines. A server sets the watermark to its own clock less `lag`, after the request has come, and then only moves it up. In a collapse nothing moves it, so a clock that is over 50 ms behind the client's breaks the rule in every answer. The same run's windows missed by 1 to 8 ms beyond those 50. With one clock it broke in none of 15,000 simulated answers of 0.6.0 under overload, nor in 630 of an overloaded real shard. The machines' offsets were not measured, so this rests on that reasoning |
-| A row once returned is not hidden | By reading. The checker wants an `unavailable` part to have every reading that was acknowledged over a minute ago, unless there has been a fault. The collapsed replicas were up to three minutes behind, each in other logs. Their labels were true, but the checker was right that a sound replica must not be so far behind. It did not happen again in the simulated collapses of 0.6.0, which gave hardly any receipts |
-| A stream's label is recent | It goes with streams |
+| A row once returned is not hidden | The checker wants an `unavailable` part to have every reading that was acknowledged over a minute ago, unless there has been a fault. The collapsed replicas were up to three minutes behind, each in other logs. Their labels were true, but the checker was right that a sound replica must not be so far behind. The simulator repeats it on today's code, with 12 subregions at 95% and `cpu.control` of 0.01, which is less than they need even when dry. With 0.013 no rule broke. Receipts that do not wait make it easier for a starved ledger to be that far behind, so the rule stays as a sign of too little CPU |
+| A stream's label is recent | Not traced here |

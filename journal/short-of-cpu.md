@@ -11,7 +11,7 @@ A scenario's `cpu` gives each process of a role a share of one core. Its work go
 The prices are from a profile of 200 subregions at 95%, on one core of an AMD EPYC. A signature took 95 µs to check, a report's tags 4, entering a report 20, and sending a packet 14. The prices of a job, a sync, upkeep and an answer are guesses.
 The simulated leader of 16 subregions at 50% needs 0.026 of a core. A real one of 40 needed 0.086, or 0.034 for 16.
 
-**Left out:** the lock, since a job is never interrupted; the shedding of queries, so the load stays on; the collector; and any growth of judging with a flood's age.
+**Left out:** the lock, since a job is never interrupted, and a turn takes all the messages that wait; the shedding of queries, so the load stays on; the collector; and any growth of judging with a flood's age.
 Without `cpu`, the same code draws the same random numbers as before. So the overload is a separate kind of seed, and other seeds draw what they did.
 
 An overload first simulates its flood to learn the need, so that a cheaper build is given less.
