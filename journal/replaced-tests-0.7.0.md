@@ -29,18 +29,27 @@ to an existing test, checker rule, drill, planted bug and promise since the pack
 
 | Change | Why |
 |---|---|
-| `TestSensorsBehindAFullPathAreOnlyUnheard` times the alarm from when the path is full, and allows 205 s | By that measure the earlier code took 197 s where its old limit left 9 s, so the slack is the same. The limit of 5 min 30 s stays, and the old one was still met |
+| `TestSensorsBehindAFullPathAreOnlyUnheard` times the alarm from when the path is full, and allows 205 s | By that measure the earlier code took 197 s where its old limit left 9 s, so the slack is the same. The limit of 5 min 30 s stays. The old bound was missed by 23 s on one build, and met on a later one |
 | `TestKnownIssueANodeIsUnavailableWhileAllEight…` wants a sensor in range for half of the limit, not for an instant | The old test was wrong. A node hails only in the second half, so it passed by chance |
 | `TestKnownIssueUnderSteadyLoadARowIsShown…` tries three moments | It still demands the failure |
 | `TestADangerIsToldBeforeTheProcessHasCaughtUp…` | Which replica judges first is chance. Now neither may be ready |
 | `TestAlarmsThatKeepChanging…`; the three tests of `Among`; `TestRandomStoriesLeaveNothingUncovered` | The same assertions. The last judges from fresh tallies that remember nothing |
 | `TestABackupConfirmsOnly…` also counts a reply before the sync | A batch that is on disk already needs no sync. The planted `backup-replies-before-sync` covers a new one |
 | The checker's matching of rows, and its sums of streams | Each row still has its value, place and uniqueness checked, and each absent reading its cause. It also checks overviews, `latest` and lapses, and counts a silent stream's readings as late |
+| The detector's rigs log readings by time, and not by sensor | A real log has that order, and the detector now reads lateness from it. Seeds and assertions are the same |
+| `TestAnAnswerIsWholeOrAnError` counts five listed rows as two entries | The limit now goes by memory. Both sides of it are exact, with a list and without |
+| `TestALabelThatIsHeldUp…`; the test of the layers | The first adds a misleading round trip, and the second has no exceptions left |
+| The campaign turns some drawn attackers into ones that ask to wait, or hold reports | The earlier kinds are still drawn, and every rule holds for both |
 | The planted bugs | Each quote follows its code. One is new |
+
+## Left open
+
+Campaign seed 10 failed once on an intermediate build, when an uplink with 3% loss stalled for 4 s at the final query. It passes now only because other changes moved its draws.
 
 ## The new code
 
 The same model read the new code for a wrong `complete`, a lost reading, a wrong row or a missed flood, and found none:
 forwarding off the lock, the wait for syncs, group commit, wait notes, the chain after an outage, excerpts, sheets, compressed blocks, sums, findings and tallies.
 The random tests that compare the ledger's shared results with plain ones passed on 12 to 500 fresh seeds each.
-No test held the stamps against sealing, so `TestAPeriodWhoseStampIsUnchanged…` now does. That was reading and unit tests, with no run of a network.
+No test held the stamps against sealing, so `TestAPeriodWhoseStampIsUnchanged…` now does. Twelve simulated floods with a cut, a pause or a kill broke no promise and raised no misbehaviour alarm.
+No real processes were run, and no planted bug.
