@@ -1,6 +1,7 @@
 """Requests to the control processes."""
 
 import base64
+import gzip
 import http.client
 import http.server
 import json
@@ -28,9 +29,9 @@ class Api(Network):
             return http.client.HTTPSConnection(url.netloc, timeout=timeout, context=ssl.create_default_context(cadata=self.ca))
         return http.client.HTTPConnection(url.netloc, timeout=timeout)
 
-    def call(self, replica: int, path: str, body: Json | None = None, token: str | None = None, timeout: float = 4) -> Json:
+    def call(self, replica: int, path: str, body: Json | None = None, token: str | None = None, timeout: float = 4, compressed: bool = False) -> Json:
         entry: Json = dict(c=replica, path=path, s=now())
-        headers = {"Authorization": "Bearer " + (token or self.token), "User-Agent": "recorder"}
+        headers = {"Authorization": "Bearer " + (token or self.token), "User-Agent": "recorder", "Accept-Encoding": "gzip" if compressed else "identity"}
         connection = self.connect(replica, timeout)
         try:
             connection.request(
@@ -41,6 +42,8 @@ class Api(Network):
             )
             response = connection.getresponse()
             data = response.read()
+            if response.getheader("Content-Encoding") == "gzip":
+                data, entry["compressed"] = gzip.decompress(data), True
             text = (base64.b64encode(data) if "arrow" in response.getheader("Content-Type", "") else data).decode()
             entry.update(
                 status=response.status,
