@@ -4,7 +4,7 @@ import json
 import pathlib
 
 from common import Json, now, stamp
-from drills.kit import drill, in_force, strike
+from drills.kit import drill, in_force, stays, strike
 from recording.run import Run
 
 WIDE = """extends: calm
@@ -97,4 +97,34 @@ def settings_in_place(r: Run) -> None:
     oldest = r.read(0, "/v1/readings", kind="pressure", **{"from": stamp(r.began), "to": stamp(r.began + 30000)})
     r.expect("P292", "a longer retention keeps the oldest readings", oldest.get("readings") and oldest["label"] != "unavailable", oldest.get("subregions"))
     r.expect("P292", "no process restarts for a setting", processes(r) == before)
+    r.finish()
+
+
+def statuses(r: Run, token: str, *replicas: int) -> set[int | None]:
+    return {r.call(n, "/v1/overview?kind=pressure&last=20s&subregions=%d" % (n // 2 * 3), token=token).get("status") for n in replicas}
+
+
+@drill(WIDE)
+def far_revocation(r: Run) -> None:
+    """A token is revoked while the farthest shard hangs, and another while it has one replica. That shard then loses one disk after the other."""
+    r.at(35)
+    first, second = "ana", "ben"
+    first_secret, second_secret = (json.loads(r.post("/v1/tokens/add", 0, name=name, role="viewer")["body"])["token"] for name in (first, second))
+    r.expect("P62", "a new token works at every process", statuses(r, first_secret, *r.ports) | statuses(r, second_secret, *r.ports) == {200})
+    r.fault("pause control 6", "pause control 7")
+    status = r.levee(f"tokens revoke {first} --request-id far", may_refuse=True)
+    r.expect("P482", "a revocation that a shard lacks exits with 3, and names it", status == 3 and "shard 3" in r.said, r.said)
+    r.expect("P482", "it is in force everywhere else", statuses(r, first_secret, *range(6)) == {401})
+    r.fault("resume control 6", "resume control 7")
+    r.expect("P141", "a shard that wakes serves no revoked token", stays(r, lambda n: 200 not in statuses(r, first_secret, n), 5))
+    r.whole()
+    r.levee(f"tokens revoke {first} --request-id far")
+    r.fault("kill control 7")
+    r.sleep(6)
+    r.levee(f"tokens revoke {second}")
+    for faults in (("wipe control 6", "restart control 6", "restart control 7"), ("wipe control 7", "restart control 7")):
+        r.fault(*faults)
+        refused = stays(r, lambda n: 200 not in statuses(r, first_secret, n) | statuses(r, second_secret, n), 10)
+        r.expect("P482", "a shard that held a revocation keeps it through a lost disk", refused, faults)
+        r.whole()
     r.finish()
