@@ -177,6 +177,7 @@ def expect_kept(r: Run, n: int, id: str, served: Json) -> None:
 def deep_polling(r: Run) -> None:
     """In a deep flood, two programs poll for what is new while backlogs come and disks are lost. Tickets outlive the disks of those who issued them."""
     r.at(50)
+    r.say("may-miss")  # Outages and lost disks follow. Each `missed` must still have one of them as its cause.
     Resumer(r, 0, dict(kind="pressure", above=80, last="30s"), stay=0)
     Resumer(r, 3, dict(kind="pressure", above=80, last="30s", subregions="2-6"), stay=0, step=5)
     kept = []

@@ -116,7 +116,7 @@ def far_revocation(r: Run) -> None:
     r.expect("P482", "a revocation that a shard lacks exits with 3, and names it", status == 3 and "shard 3" in r.said, r.said)
     r.expect("P482", "it is in force everywhere else", statuses(r, first_secret, *range(6)) == {401})
     r.fault("resume control 6", "resume control 7")
-    r.expect("P141", "a shard that wakes serves no revoked token", stays(r, lambda n: 200 not in statuses(r, first_secret, n), 5))
+    r.expect("P482", "a shard that wakes serves no revoked token", stays(r, lambda n: 200 not in statuses(r, first_secret, n), 5))
     r.whole()
     r.levee(f"tokens revoke {first} --request-id far")
     r.fault("kill control 7")
