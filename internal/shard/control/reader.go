@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/ledger"
@@ -38,7 +40,9 @@ func (rd *reader) enter(sub *subregion, b *signedlog.Batch) []ledger.Verified {
 		return nil
 	}
 	reports := rd.ledger.Verify(b)
-	rd.detector.BeginBatch(sub.index, b.Head.Incarnation)
+	if slices.ContainsFunc(reports, func(t ledger.Verified) bool { return !t.Revoked }) {
+		rd.detector.BeginBatch(sub.index, b.Head.Incarnation)
+	}
 	for _, t := range reports {
 		if !t.Revoked {
 			rd.detector.Report(rd.clock.Now(), sub.index, t.Report, t.Witnessed, rd.blameable(t))
