@@ -386,6 +386,13 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [A stream's id from fast clocks hid a backlog](bugs/stream-ids-from-fast-clocks.md) | Fixed |
 | [A backup with nothing in it passed for a new disk](bugs/empty-backup-passed-for-a-new-disk.md) | Fixed |
 
+| Found in 0.6.0 | State |
+|---|---|
+| [The kept answer was not the one on the page](bugs/kept-answer-was-asked-again.md) | Fixed |
+| [In an outage, a band was credited to where its sensor had last been](bugs/band-credited-to-an-old-place.md) | Fixed |
+| [An outage faked a fall, a full bar and a wider danger](bugs/outage-faked-a-fall-and-a-flood.md) | Fixed in part |
+| [A logger's `Pore.mbar` was read ten times too high](bugs/logger-unit-after-a-dot.md) | Fixed |
+
 | Found in 0.5.0, or in its fixes | State |
 |---|---|
 | [A change of a setting unmade the past of added subregions](bugs/setting-unmakes-growth.md) | Fixed |
@@ -466,7 +473,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Readings behind a dead end node come long after an outage](bugs/stragglers-behind-a-dead-end-node.md) | Two endless waits are fixed. The lateness is open |
 | [Readings come late behind a thin place](packs.md) | Open |
 | [Readings come late with the two outermost nodes dead](crowded-detours.md#what-is-left) | Open |
-| [An honest flood raised a misbehaviour alarm in an outage](bugs/honest-flood-accused-in-an-outage.md) | Open |
+| [An honest flood raised a misbehaviour alarm in an outage](bugs/honest-flood-accused-in-an-outage.md) | Likely cause fixed |
 | [A wrong clock that nothing could check kept every alarm from the webhook](bugs/unchecked-clock-stopped-the-webhook.md) | Fixed |
 | [In a wide outage some alarms wait for the repair](bugs/alarms-that-wait-for-the-repair.md) | Mostly fixed for a second boil as large as the first. The rest is open |
 | [A kept answer's rows are lost with every control disk](bugs/kept-rows-only-on-control-disks.md) | Open |
@@ -748,6 +755,24 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Who must answer](quorums.md)
 - [One change of the stored format](one-format.md)
 - [The gate for alarms as cells](cells-gate.md)
+- [Where the time goes: a flood on one machine](time-in-a-flood.md)
+- [Measuring a surge](measuring-a-surge.md)
+- [A check that keeps up with a flood](checking-a-flood.md)
+- [A late receipt calms the air](wait-notes.md)
+- [Alarming readings share batches in a deep flood](sharing-batches-in-a-flood.md)
+- [Receipts that do not wait for the ledger](receipts-off-the-lock.md)
+- [A simulator that runs short of CPU](short-of-cpu.md)
+- [Judging danger from running tallies](running-tallies.md)
+- [What a flood's answer costs](flooded-answers.md)
+- [Series, overviews and the latest readings from running summaries](running-summaries.md)
+- [Streams that keep a cursor](stream-cursors.md)
+- [A share for every lane](lanes.md)
+- [Lists and actions ask only the shards near them](local-actions.md)
+- [The interface between a gateway and a shard](gateway-interface.md)
+- [Sealed backups](sealed-backups.md)
+- [Counting a late first sending as lost](late-first-sendings.md)
+- [Holding 0.7.0 against its promises in a deep flood](promise-check-0.7.0.md)
+- [Tests that 0.7.0 replaced, read a second time](replaced-tests-0.7.0.md)
 
 ## Measurements and the code's shape
 
