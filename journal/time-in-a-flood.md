@@ -65,7 +65,16 @@ An earlier build, `9ec2fa24`, ran the first table's command for 1,000 subregions
 | The run that held: cores; wait p99 | 15.7; 40 ms | 16.7; 155 ms |
 
 So that build gained nothing in a young, shallow flood, and did not survive the loss of a fifth of the machine. In its collapses the simulator was 7 s behind, 10 stream labels were stale, and 1,011 rows were missing from answers that should have had them.
-[A starved replica](short-of-cpu.md) repeats the last in the simulator, in `unavailable` parts. **This run has not been repeated on later code.**
+[A starved replica](short-of-cpu.md) repeats the last in the simulator, in `unavailable` parts.
+
+`9791185c` ran the same command twice on the Xeon, with the host withholding next to nothing and no run of 0.6.0 beside it. Both runs broke no promise and held every guard.
+
+| Cores allowed | Cores taken, without the load | Query wait: median; p99 |
+|---|--:|--:|
+| 32 | 13.7 | 2.7; 21 ms |
+| 18, which is 1.26 times what the first run took with its load | 12.0 | 3.4; 100 ms |
+
+That is a steady shortage, and a flood of 90 s. **A host that takes CPU away in bursts has not been met again at this size,** so the stale labels and missing rows are not shown to be gone.
 
 ## What stands in the way
 
