@@ -26,7 +26,10 @@ type Amendment struct {
 	Stretches *api.Stretches `json:"stretches,omitempty"`
 	Remind    time.Duration  `json:"remind,omitempty"`
 	// Webhook is sealed, since storage nodes keep amendments too.
-	Webhook []byte `json:"webhook,omitempty"`
+	Webhook []byte     `json:"webhook,omitempty"`
+	Redraw  *Redrawing `json:"redraw,omitempty"`
+	// Webhooks has a sealed address for some districts, by name.
+	Webhooks map[string][]byte `json:"webhooks,omitempty"`
 
 	Replicas int     `json:"replicas,omitempty"`
 	Growth   *Growth `json:"growth,omitempty"`
@@ -106,6 +109,14 @@ func (p *Plan) Amended(a Amendment) (_ *Plan, err error) {
 	if a.Stretches != nil {
 		c.Stretches = *a.Stretches
 	}
+	if a.Redraw != nil {
+		c.Districts = a.Redraw.Districts
+	}
+	for name := range a.Webhooks {
+		if !slices.ContainsFunc(c.Districts, func(d api.District) bool { return d.Name == name }) {
+			return nil, fmt.Errorf("there is no district %q to give a webhook", name)
+		}
+	}
 	switch segment := time.Duration(p.IntervalPeriods()) * p.Period; {
 	case a.Edition != p.Edition()+1:
 		return nil, fmt.Errorf("amendment %d does not follow edition %d of the plan", a.Edition, p.Edition())
@@ -117,6 +128,9 @@ func (p *Plan) Amended(a Amendment) (_ *Plan, err error) {
 	c.Numbers = p.numbersFor((len(c.Sensors)+c.ShardSize-1)/c.ShardSize, c.Replicas)
 	next, err := NewPlan(c)
 	if err != nil {
+		return nil, err
+	}
+	if err := next.inherit(p, a); err != nil {
 		return nil, err
 	}
 	next.origin, next.amendments = p.Origin(), append(p.Amendments(), a)

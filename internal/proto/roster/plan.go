@@ -52,6 +52,7 @@ type Config struct {
 	// Danger is the rules that hold until an operator applies others. None means the default ones.
 	Danger    []api.Rule    `json:"danger,omitempty"`
 	Stretches api.Stretches `json:"stretches,omitempty"`
+	Districts api.Districts `json:"districts,omitempty"`
 	// Remind is how long after its last ask a danger that is still met asks again. 0 means DefaultRemind.
 	Remind time.Duration `json:"remind,omitempty"`
 
@@ -111,6 +112,8 @@ type Plan struct {
 	lots []lot
 	// shardOf is by a control process's number.
 	shardOf []int
+	// drawings has the districts that the network began with, and then those of each Redrawing.
+	drawings []drawing
 
 	// origin is the plan before amendments, or nil if that is this one.
 	origin     *Plan
@@ -163,7 +166,7 @@ func NewPlan(c Config) (*Plan, error) {
 	case c.ShardSize < 1 || c.Replicas < 1:
 		return nil, errors.New("a control shard needs at least one subregion and one replica")
 	}
-	return p, cmp.Or(p.numberSensors(), p.numberControls())
+	return p, cmp.Or(p.numberSensors(), p.numberControls(), p.draw())
 }
 
 // Subregions returns their number.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 )
 
-// The settings are Retention, SealAfter, Remind, Stretches and the webhook. They change
+// The settings are Retention, SealAfter, Remind, Stretches, Districts and the webhooks. They change
 // nothing that a process has built on, so it takes them up as it runs, by reading them through InForce.
 
 // OnlySettings reports whether the amendment leaves the roster and the control processes as they are.

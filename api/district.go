@@ -1,0 +1,37 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// District is some subregions that have their own staff, and may have their own tokens, rules and webhook.
+type District struct {
+	Name       string     `json:"name"`
+	Subregions Subregions `json:"subregions"`
+}
+
+// Districts are a network's districts. They do not overlap, and need not cover every subregion.
+type Districts []District
+
+// Named returns the district of that name, in any case, or an error that lists those that there are.
+func (all Districts) Named(name string) (District, error) {
+	name = strings.TrimSpace(name)
+	if i := slices.IndexFunc(all, func(d District) bool { return strings.EqualFold(d.Name, name) }); i >= 0 {
+		return all[i], nil
+	}
+	if len(all) == 0 {
+		return District{}, fmt.Errorf("no district is named %q: the network has none", name)
+	}
+	return District{}, fmt.Errorf("no district is named %q: use one of %q", name, all.AsStretches().names())
+}
+
+// AsStretches returns the districts as names for their subregions.
+func (all Districts) AsStretches() Stretches {
+	names := make(Stretches, len(all))
+	for i, d := range all {
+		names[i] = Stretch(d)
+	}
+	return names
+}
