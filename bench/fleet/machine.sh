@@ -7,24 +7,31 @@
 # HOST must also be the machine's address. FLEET is the program in this folder. Times are Unix seconds. The steps, in order:
 #
 #   up                             run this machine's share, sample what it uses, and serve its records on port 6060
+#   publish                        only serve the records, on a machine that has no share
 #   load NAME AT FLAGS...          from that time, run levee load with those flags
 #   floor AT FOR HOST...           from that time, measure the floors and the clocks of those machines
 #   down                           stop the share
 #   gather HOST...                 copy those machines' records, unless they are here already
+#   gather-results HOST...         copy only their samples and their folder of results
 #   fault WHAT FROM TO HOST...     note in the truth what befell those gathered machines; TO may be "never"
-#   check FIRST-LAST FLAGS...      hold every gathered answer's parts in that zone against the truth
+#   check FIRST-LAST ARGUMENTS...  hold the parts in that zone of every gathered answer, and of any in further folders, against the truth
 #   table FROM TO                  print where the time of the gathered machines went
 set -euo pipefail
 shopt -s nullglob
 levee=${LEVEE:-levee} fleet=${FLEET:-fleet} share=$WORK/share public=$WORK/public gathered=$WORK/gathered
 
-up() {
+publish() {
 	mkdir -p "$public" "$gathered"
+	python3 -m http.server 6060 --bind "$HOST" --directory "$public" >/dev/null 2>&1 </dev/null &
+	echo $! >"$WORK/publisher"
+}
+
+up() {
+	publish
 	"$levee" init --host "$HOST" --dir "$AUTHORITY" --out "$share" >/dev/null
 	(cd "$share" && printf '%s\n' {control,storage}/* | tr / ' ') >"$public/processes"
 	# A zone is checked where its sensors' truth is, so that stays at home.
 	[ -d "$share/sensors" ] || ln -s "$share/truth" "$public/truth"
-	python3 -m http.server 6060 --bind "$HOST" --directory "$public" >/dev/null 2>&1 &
 	"$levee" up --host "$HOST" --dir "$share" >"$WORK/up.log" 2>&1 </dev/null &
 	echo $! >"$WORK/pid"
 	"$fleet" sample "$share" "$HOST" >"$public/usage" 2>"$WORK/sample.log" </dev/null &
@@ -50,10 +57,14 @@ down() {
 	tail --pid "$(<"$WORK/pid")" -f /dev/null
 }
 
+copy() { wget -q -r -np -nH -R 'index.html*' -e robots=off -P "$gathered/$1" "${@:2}" "http://$1:6060/"; }
+
 gather() {
-	for host; do
-		[ -d "$gathered/$host" ] || wget -q -r -np -nH -R 'index.html*' -e robots=off -P "$gathered/$host" "http://$host:6060/"
-	done
+	for host; do [ -d "$gathered/$host" ] || copy "$host"; done
+}
+
+gather-results() {
+	for host; do copy "$host" -X /load,/truth; done
 }
 
 fault() {

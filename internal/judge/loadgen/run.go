@@ -108,6 +108,9 @@ func Run(ctx context.Context, o Options) error {
 	sent := make(chan struct{})
 	group.Go(func() error {
 		defer close(observations)
+		if generator.isCenterAlone() { // the loads of the staff read each process's lists
+			return nil
+		}
 		return r.observe(ctx, sent, observations)
 	})
 	// A stream's events must stay in order, so they have a recording to themselves.

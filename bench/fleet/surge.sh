@@ -1,0 +1,65 @@
+#!/usr/bin/env bash
+# One machine's part in the scenario surge on many machines. It takes machine.sh's settings, and HOSTS, the hosts file.
+# Each machine that runs sensors plays the staff of its own subregions. CENTER names a machine outside the hosts
+# file, which plays the national center and measures the floors.
+#
+#   surge.sh play      run the share and the loads, until the surge has ended
+#   surge.sh check     then check the staff's answers and the center's, each in this machine's subregions
+#   surge.sh report    then, on CENTER, print both verdicts and where the time went
+#
+# HEIGHT and END are the seconds at which the scenario's height begins and its run ends. SKEW is for levee check.
+set -euo pipefail
+steps=$(dirname "$0")/machine.sh levee=${LEVEE:-levee} results=$WORK/public/results
+read -r start subregions < <(python3 -c 'import json, sys; n = json.load(sys.stdin)["network"]; print(n["start"] // 10**9, len(n["sensors"]))' <"$AUTHORITY/network.json")
+height=$((start + ${HEIGHT:-660})) end=$((start + ${END:-1620})) begin=$((start + 20))
+
+hosts_with() { awk -v role="$1" '$3 ~ role {print $1}' "$HOSTS"; }
+
+# The machines that run sensors have equal shares of the levee, in the order of the hosts file.
+zone() {
+	local fields place width
+	fields=$(hosts_with sensors | wc -l) place=$(hosts_with sensors | grep -nxF "$HOST" | cut -d: -f1) || return 1
+	width=$((subregions / fields))
+	echo "$(((place - 1) * width))-$((place * width - 1))"
+}
+
+load() { "$steps" load "$1" $begin --for $((end - begin))s --seed "$RANDOM" "${@:2}" >"$results/$1.load" 2>"$WORK/$1.log"; }
+
+play() {
+	mkdir -p "$results"
+	if [ "$HOST" = "$CENTER" ]; then
+		"$steps" publish
+		# shellcheck disable=SC2046
+		"$steps" floor $height $((end - height))s $(hosts_with storage) >"$results/floors" 2>&1 &
+		load center --set staff.dry_rate=0 --set staff.flooded_rate=0 --set staff.flooded_streams=0 --set census=0
+		wait $!
+		return
+	fi
+	"$steps" up
+	if span=$(zone); then
+		load staff --subregions "$span" --set center.lists=0 --set center.consoles=0 --set center.wide_streams=1 --set center.wide_answer_every=0s
+	fi
+}
+
+check() {
+	local span
+	span=$(zone) || return 0
+	# shellcheck disable=SC2046
+	"$steps" gather $(hosts_with 'storage|control') "$CENTER"
+	mv "$WORK/gathered/$CENTER" "$WORK/center"
+	"$steps" check "$span" "$WORK/public" --skew "${SKEW:-100ms}" >"$results/staff.json" 2>"$results/staff.log" || true
+	"$steps" check "$span" "$WORK/center" --skew "${SKEW:-100ms}" >"$results/center.json" 2>"$results/center.log" || true
+}
+
+report() {
+	# shellcheck disable=SC2046
+	"$steps" gather-results $(hosts_with .)
+	for asker in staff center; do
+		echo "== $asker"
+		"$levee" check --merge "$WORK"/gathered/*/results/$asker.json || true
+	done
+	cat "$results/floors"
+	"$steps" table $height $end
+}
+
+"$@"
