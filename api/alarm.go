@@ -3,6 +3,7 @@ package api
 import (
 	"strconv"
 	"strings"
+	"time"
 )
 
 // AlarmKind says what an alarm is about.
@@ -23,11 +24,15 @@ const (
 // AlarmKinds lists every kind.
 var AlarmKinds = []AlarmKind{Danger, Misbehaviour, Silence, NodeDown, ControlDown, Clock, Disk, Certificate}
 
-// Alarm is one incident. Suspects read "storage 2" or "sensor 8123"; Proven
+// Alarm is the trouble of one kind in one block of the levee. Suspects read "storage 2" or "sensor 8123"; Proven
 // lists those against whom there is signed evidence.
 type Alarm struct {
 	ID   string    `json:"id"`
 	Kind AlarmKind `json:"kind"`
+	// Version rises with each record of the alarm. Replicas that have the same records give the same.
+	Version int `json:"version,omitempty"`
+	// District is the one that its block lay in, if any.
+	District string `json:"district,omitempty"`
 	// Subregions and Processes, such as "control 1", are where the trouble is
 	// now. Once the alarm has closed, they are wherever it was.
 	Subregions []int    `json:"subregions"`
@@ -50,7 +55,12 @@ type Alarm struct {
 	// Weights is the probability that each suspect is a culprit, and the same for
 	// others against whom there is too little to name them. A proven one has 1.
 	Weights map[string]float64 `json:"weights,omitempty"`
-	Reason  string             `json:"reason"`
+	// Reason says briefly how bad it is. Detail has the figures behind that, and what else is known.
+	Reason string `json:"reason"`
+	Detail string `json:"detail,omitempty"`
+	// Step is the worst of its cells' steps, and Cells has those of a danger or a silence, from the west.
+	Step  int       `json:"step,omitempty"`
+	Cells []CellRun `json:"cells,omitempty"`
 	// Acknowledged is the latest acknowledgement, or nil if the alarm holds
 	// anything that none has covered. Acknowledgements has them all, oldest first.
 	Acknowledged     *Action  `json:"acknowledged"`
@@ -58,6 +68,28 @@ type Alarm struct {
 	// Includes has the id of any alarm that has merged into this one.
 	Includes []string `json:"includes,omitempty"`
 	Severity
+}
+
+// CellRun is some cells side by side that are in one state. A cell is about 100 m.
+type CellRun struct {
+	KM KMRange `json:"km"`
+	// Level is a danger's. It is empty for cells that have closed, which are listed only while they ask.
+	Level Level `json:"level,omitempty"`
+	// Step counts the halves of a danger's limit by which three sensors have passed that, or the quarters of the sensors that are silent.
+	Step int `json:"step"`
+	// Asks says that no acknowledgement covers them.
+	Asks bool `json:"asks,omitempty"`
+	// Unplaced says that the run is whole subregions, in which the trouble may lie anywhere.
+	Unplaced bool `json:"unplaced,omitempty"`
+}
+
+// Headline is the first of an alarm's two lines, and says what, where and since when. The second is its Reason.
+func (a *Alarm) Headline() string {
+	since := a.Opened
+	if a.Late && a.During != nil {
+		since = a.During.From
+	}
+	return a.Title() + " in " + a.Place() + ", since " + since.UTC().Format(time.DateTime) + " UTC"
 }
 
 // Title is the alarm's kind, with its level if it has one.

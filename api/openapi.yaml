@@ -1411,7 +1411,23 @@ components:
           description: The probability that each suspect is a culprit, and the same for others against whom there is too little to name them. A proven one has 1.
           additionalProperties: {type: number, minimum: 0, maximum: 1}
           example: {sensor 8123: 0.97, sensor 8140: 0.35}
-        reason: {type: string}
+        version: {type: integer, description: Rises with each record of the alarm. Replicas that have the same records give the same.}
+        district: {type: string, description: "The district that its block lay in, if any."}
+        reason: {type: string, description: Says briefly how bad it is.}
+        detail: {type: string, description: "The figures behind the reason, and what else is known."}
+        step: {type: integer, description: The worst of its cells' steps.}
+        cells:
+          description: The cells of a danger or a silence, from the west. Those side by side that are in one state are one entry.
+          type: array
+          items:
+            type: object
+            required: [km, step]
+            properties:
+              km: {type: object, required: [from, to], properties: {from: {type: number}, to: {type: number}}}
+              level: {allOf: [{$ref: "#/components/schemas/Level"}], description: "A danger's. Cells that have closed have none, and are listed only while they ask."}
+              step: {type: integer, description: "The halves of a danger's limit by which three sensors have passed that, or the quarters of the sensors that are silent."}
+              asks: {type: boolean, description: No acknowledgement covers them.}
+              unplaced: {type: boolean, description: "The entry is whole subregions, in which the trouble may lie anywhere."}
         acknowledged:
           description: The latest acknowledgement, or null if the alarm holds anything that none has covered.
           type: object

@@ -229,7 +229,9 @@ func (in Incident) alarm(w wording) api.Alarm {
 		if i > 0 {
 			a.Includes = append(a.Includes, e.ID())
 		}
-		a.Includes = append(a.Includes, e.IDs()[1:]...)
+		if a.Includes = append(a.Includes, e.IDs()[1:]...); w == inFull {
+			a.Version += len(e.Events)
+		}
 		subregions, processes := e.places(a.Closed != nil)
 		affected, _ := e.places(true)
 		a.Subregions, a.Processes, a.Affected = append(a.Subregions, subregions...), append(a.Processes, processes...), append(a.Affected, affected...)

@@ -17,6 +17,24 @@ func (n *Node) Entries() (all []office.Entry, pending []api.Action) {
 	return n.office.Entries()
 }
 
+// Alarms returns those of the process's own shard, as its records stand. Index.Since gives the ones that have changed.
+func (n *Node) Alarms() *alarm.Index {
+	n.alarms.Update(n.changedEpisodes)
+	return n.alarms
+}
+
+// changedEpisodes yields the episodes of each owned subregion that has had an event since the last call.
+func (n *Node) changedEpisodes(yield func(int, []alarm.Episode) bool) {
+	n.mu.Lock()
+	changed := n.office.TakeAlarmNews()
+	n.mu.Unlock()
+	for _, s := range changed {
+		if !yield(s, n.EpisodesOf(s)) {
+			return
+		}
+	}
+}
+
 // EpisodesOf returns the alarm history of an owned subregion. The caller must not change it.
 func (n *Node) EpisodesOf(subregion int) []alarm.Episode {
 	n.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/alarm/watch"
 	"example.com/levee/internal/proto/catchup"
@@ -61,6 +62,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.sharer = sharer{pinner: &n.pinner, peers: &n.peers, out: n.Out, clock: &n.clock, layout: &n.layout, intake: &n.intake, reader: &n.reader, office: n.office, replicator: &n.replicator}
 	n.intake = intake{plan: plan, public: n.public, clock: &n.clock, peers: &n.peers, replicator: &n.replicator, gossip: n.gossip, startup: &n.startup, reader: &n.reader, auditor: n.auditor, follower: &n.follower,
 		assessor: &n.assessor, history: n.history, pinner: &n.pinner}
+	n.alarms = alarm.NewIndex()
 	n.reader = reader{plan: plan, startup: &n.startup, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
 		office: n.office, auditor: n.auditor, history: n.history, revoker: n.revoker, precaution: &n.precaution, worked: n.Worked}
 	n.precaution = precaution{plan: plan, clock: &n.clock, layout: &n.layout, peers: &n.peers, office: n.office, settle: n.assessor.settle}

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/alarm/watch"
 	"example.com/levee/internal/ledger"
@@ -98,6 +99,7 @@ type Node struct {
 	forwarder   forwarder
 	backlogTurn sync.Mutex
 	changes     changes
+	alarms      *alarm.Index
 
 	mu         budget.Lock
 	clock      timekeeping

@@ -1,6 +1,9 @@
 package office
 
 import (
+	"maps"
+	"slices"
+
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 )
@@ -37,6 +40,12 @@ func (o *Office) Entries() (all []Entry, pending []api.Action) {
 		e.revisions = len(actions)
 	}
 	return o.entries.all, o.listPending()
+}
+
+// TakeAlarmNews returns the owned subregions whose alarms have had an event since the last call.
+func (o *Office) TakeAlarmNews() []int {
+	defer clear(o.alarmNews)
+	return slices.Sorted(maps.Keys(o.alarmNews))
 }
 
 // LatestAction returns the last date in the operator log, or 0.

@@ -60,6 +60,7 @@ type Office struct {
 	// placed has the last period for which RecordPlaces has looked at each subregion.
 	placed      view.Table[roster.Period]
 	entries     entries
+	alarmNews   map[int]bool
 	withdrawer  withdrawer
 	endings     endingDater
 	restoration restoration
@@ -81,7 +82,7 @@ func New(e view.Env, gossip *catchup.Gossip, host Host) *Office {
 		bypasses: view.NewTable[bypass](e.Layout), placed: view.NewTable[roster.Period](e.Layout)}
 	o.withdrawer = withdrawer{book: e.Revisions, office: o, clock: e.Clock, process: e.Process, saved: map[savedLog][]signedlog.Vector{}, trueDates: map[api.Action]api.Time{}}
 	o.endings = endingDater{book: e.Revisions, signer: e.Signer, clock: e.Clock, disk: e.Disk, office: o, log: e.Log, seen: map[revision.ID]bool{}}
-	o.entries.revised = map[api.Action]bool{}
+	o.entries.revised, o.alarmNews = map[api.Action]bool{}, map[int]bool{}
 	o.restoration = restoration{book: e.Revisions, resumed: map[revision.Era]roster.Time{}, recorded: map[int]revision.Era{}, backedUp: map[revision.Era]roster.Time{}}
 	return o
 }
@@ -101,6 +102,7 @@ func (o *Office) Apply(sub *view.Subregion, in signedlog.Head, r Record) {
 	if r.Event != nil {
 		if r.Event = sub.Alarms.Add(*r.Event); owned {
 			o.entries.all = append(o.entries.all, Entry{Subregion: sub.Index, Event: r.Event})
+			o.alarmNews[sub.Index] = true
 		}
 	}
 	if r.OrderV1 != nil {
