@@ -68,6 +68,7 @@ type Alarm struct {
 	// Includes has the id of any alarm that has merged into this one.
 	Includes []string `json:"includes,omitempty"`
 	Severity
+	Whereabouts
 }
 
 // CellRun is some cells side by side that are in one state. A cell is about 100 m.
@@ -113,7 +114,7 @@ func (a *Alarm) Place() string {
 	if a.KM != nil {
 		text += ", km " + a.KM.String()
 	}
-	return text
+	return text + a.Words()
 }
 
 // SubregionOfAlarm returns the one in which an alarm began, if its id is well formed.

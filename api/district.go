@@ -31,7 +31,7 @@ func (all Districts) Named(name string) (District, error) {
 func (all Districts) AsStretches() Stretches {
 	names := make(Stretches, len(all))
 	for i, d := range all {
-		names[i] = Stretch(d)
+		names[i] = Stretch{Name: d.Name, Subregions: d.Subregions}
 	}
 	return names
 }

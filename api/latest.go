@@ -198,4 +198,5 @@ type Place struct {
 	// Direction is that of the Rate, or Unclear if too few readings arrive for one.
 	Direction Direction `json:"direction"`
 	Rate      *Rate     `json:"rate,omitempty"`
+	Whereabouts
 }

@@ -369,6 +369,19 @@ paths:
           description: The rules are on two disks. Control processes that were not reached get them when they are back.
           content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/map:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    get:
+      operationId: map
+      summary: The lines along which the subregions lie
+      parameters:
+        - $ref: "#/components/parameters/subregions"
+        - {name: points, in: query, description: "Thin the lines to about so many points in all, beside their ends.", schema: {type: integer, minimum: 2}}
+      responses:
+        "200":
+          description: The map, which a GIS opens as GeoJSON.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Map"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/settings:
     parameters: [{$ref: "#/components/parameters/era"}]
     get:
@@ -1136,6 +1149,46 @@ components:
         silent_boil: {type: boolean, description: "No sensor still reads about as much as the `silent_mean` of a `place_unknown`."}
         direction: {type: string, enum: [rising, falling, steady, unclear], description: That of the `rate`. It is unclear if there is none.}
         rate: {$ref: "#/components/schemas/Rate"}
+        location: {$ref: "#/components/schemas/Location"}
+        protects: {$ref: "#/components/schemas/Protects"}
+        stretch_km: {$ref: "#/components/schemas/StretchKM"}
+    Location:
+      description: A point on the crest, in degrees of WGS 84. It is at an alarm's peak, or else at the middle.
+      type: object
+      required: [lat, lon]
+      properties:
+        lat: {type: number}
+        lon: {type: number}
+        made_up: {type: boolean, description: "No stretch has a line, so this is on a coast that does not exist."}
+    Protects: {type: array, items: {type: string}, description: "What lies behind it, by the stretches that hold any of it."}
+    StretchKM:
+      description: Its length by the marker posts of each stretch that has a `km` of its own.
+      type: array
+      items: {type: object, required: [stretch, from, to], properties: {stretch: {type: string}, from: {type: number}, to: {type: number}}}
+    Map:
+      description: A GeoJSON FeatureCollection. A subregion that no line covers has no coordinates.
+      type: object
+      required: [type, made_up, length, features]
+      properties:
+        type: {type: string, enum: [FeatureCollection]}
+        made_up: {type: boolean, description: "No stretch has a line, so the levee is drawn along a coast that does not exist."}
+        length: {type: number, description: "A subregion's, in metres."}
+        features:
+          type: array
+          items:
+            type: object
+            required: [type, properties, geometry]
+            properties:
+              type: {type: string, enum: [Feature]}
+              geometry: {type: object, description: A LineString.}
+              properties:
+                type: object
+                required: [first_subregion, last_subregion, km]
+                properties:
+                  stretch: {type: string}
+                  first_subregion: {type: integer}
+                  last_subregion: {type: integer}
+                  km: {type: array, items: {type: number}, description: The network's km at each point of the line.}
     Proof:
       allOf:
         - $ref: "#/components/schemas/Answer"
@@ -1461,6 +1514,9 @@ components:
           required: [from, to]
           properties: {from: {$ref: "#/components/schemas/Time"}, to: {$ref: "#/components/schemas/Time"}}
         history: {type: array, items: {$ref: "#/components/schemas/Stage"}, description: "Oldest first, by when the danger was. The webhook leaves it out."}
+        location: {$ref: "#/components/schemas/Location"}
+        protects: {$ref: "#/components/schemas/Protects"}
+        stretch_km: {$ref: "#/components/schemas/StretchKM"}
     Level: {type: string, enum: [warning, action]}
     Peak:
       description: The furthest that a reading went during a danger alarm.
@@ -1609,6 +1665,8 @@ components:
       properties:
         name: {type: string, example: Pump house}
         subregions: {$ref: "#/components/schemas/Numbers"}
+        km: {type: number, description: What its own marker posts read where its first subregion begins.}
+        protects: {type: string, example: Eastwick}
     Control:
       type: object
       required: [control, shard, state]

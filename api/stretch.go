@@ -12,6 +12,16 @@ import (
 type Stretch struct {
 	Name       string     `json:"name"`
 	Subregions Subregions `json:"subregions"`
+	// KM, if set, is what the stretch's own marker posts read where its first subregion begins.
+	KM *float64 `json:"km,omitempty"`
+	// Protects names what lies behind it, such as a town.
+	Protects string `json:"protects,omitempty"`
+}
+
+// Holds reports whether a subregion is one of the stretch's.
+func (s Stretch) Holds(subregion int) bool {
+	_, found := slices.BinarySearch(s.Subregions, subregion)
+	return found
 }
 
 // Stretches are a network's named stretches, as /v1/status lists them.
@@ -50,11 +60,7 @@ func (all Stretches) names() (names []string) {
 // Holding returns the names of the stretches that hold any of the subregions.
 func (all Stretches) Holding(subregions ...int) (names []string) {
 	for _, s := range all {
-		held := func(n int) bool {
-			_, found := slices.BinarySearch(s.Subregions, n)
-			return found
-		}
-		if slices.ContainsFunc(subregions, held) {
+		if slices.ContainsFunc(subregions, s.Holds) {
 			names = append(names, s.Name)
 		}
 	}

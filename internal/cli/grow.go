@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -112,7 +113,7 @@ func amendmentAction(note *api.Note, verb string, before, after *roster.Plan) (*
 			changes = append(changes, fmt.Sprintf("%s from %v to %v", c.name, c.from, c.to))
 		}
 	}
-	if stretchesText(before.Stretches) != stretchesText(after.Stretches) {
+	if stretchesText(before.Stretches) != stretchesText(after.Stretches) || !reflect.DeepEqual(before.Lines, after.Lines) {
 		changes = append(changes, fmt.Sprintf("stretches (%d)", len(after.Stretches)))
 	}
 	if !bytes.Equal(before.Webhook(), after.Webhook()) {

@@ -41,11 +41,16 @@ func showSettings(asJSON *bool) clientRun {
 		if warnIfOld(cmd, c); *asJSON {
 			return printJSON(cmd, s)
 		}
+		m, err := c.Map(cmd.Context())
+		if err != nil {
+			return err
+		}
 		t := newTable(cmd.OutOrStdout(), "SETTING", "VALUE")
 		t.row("retention", s.Retention)
 		t.row("seal_after", s.SealAfter)
 		t.row("remind", s.Remind)
 		t.row("layout.stretches", cmp.Or(stretchesText(s.Stretches), "none"))
+		t.row("map", mapText(m))
 		t.row("webhook", map[bool]string{true: "set", false: "none"}[s.Webhook])
 		t.row("subregions", s.Subregions)
 		t.row("spares", s.Spares)
@@ -64,7 +69,14 @@ func showSettings(asJSON *bool) clientRun {
 func stretchesText(stretches api.Stretches) string {
 	var all []string
 	for _, s := range stretches {
-		all = append(all, fmt.Sprintf("%s: %v", s.Name, s.Subregions))
+		text := fmt.Sprintf("%s: %v", s.Name, s.Subregions)
+		if s.KM != nil {
+			text += fmt.Sprintf(", from km %v", *s.KM)
+		}
+		if s.Protects != "" {
+			text += ", protects " + s.Protects
+		}
+		all = append(all, text)
 	}
 	return strings.Join(all, "; ")
 }
@@ -84,6 +96,7 @@ Exit status: 0 done, 3 a control process or half of the storage nodes are out, o
 another operator came first, so give it again, 1 error, 2 usage.`,
 		Example: `  levee settings set retention=60d seal_after=8h
   levee settings set 'layout.stretches=[{name: Pump house, subregions: 12-13}]'
+  levee settings set 'layout.stretches=[{name: Mill reach, subregions: 2-6, line: dikes.geojson, km: 41.5, protects: Eastwick}]'
   levee settings set webhook=none`,
 		Args: cobra.MinimumNArgs(1),
 	}
@@ -136,7 +149,7 @@ func readSetting(a *roster.Amendment, r *deploy.Root, pair string) (err error) {
 		a.Remind, err = positiveDuration(value)
 	case "stretches", "layout.stretches":
 		a.Stretches = new(api.Stretches)
-		*a.Stretches, err = scenario.ParseStretches(value, r.Plan.Subregions())
+		*a.Stretches, a.Lines, err = scenario.ParseStretches(value, r.Plan)
 	case "webhook", "deployment.webhook":
 		if value == "-" {
 			value = os.Getenv("LEVEE_WEBHOOK")

@@ -96,6 +96,7 @@ func (m merger) place(p *Place) api.Place {
 	}
 	place := api.Place{KM: api.KMRange{From: edge(int(p.First)), To: edge(int(p.Last) + 1)}, Subregion: p.Subregion, Stretches: m.plan.InForce().Stretches.Holding(p.Subregion),
 		Label: m.part(p.Subregion).Label, Census: p.Census, PlaceUnknown: p.unknown, SilentBoil: p.silentBoil, Direction: api.Unclear}
+	place.Whereabouts = m.plan.InForce().Map().Whereabouts([]int{p.Subregion}, &place.KM)
 	place.Mean, place.SilentMean = p.means()
 	if place.Mean != nil {
 		place.Highest = new(p.Reporting.Highest.Float())

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/atlas"
 )
 
 // The plan in force is a pure function of the first plan and the amendments. What an amendment
@@ -30,6 +31,8 @@ type Amendment struct {
 	Redraw  *Redrawing `json:"redraw,omitempty"`
 	// Webhooks has a sealed address for some districts, by name.
 	Webhooks map[string][]byte `json:"webhooks,omitempty"`
+	// Lines go with Stretches, and replace all that there were.
+	Lines []atlas.Line `json:"lines,omitempty"`
 
 	Replicas int     `json:"replicas,omitempty"`
 	Growth   *Growth `json:"growth,omitempty"`
@@ -107,7 +110,7 @@ func (p *Plan) Amended(a Amendment) (_ *Plan, err error) {
 		c.SealAfter, c.Interval = a.SealAfter, p.IntervalPeriods()
 	}
 	if a.Stretches != nil {
-		c.Stretches = *a.Stretches
+		c.Stretches, c.Lines = *a.Stretches, a.Lines
 	}
 	if a.Redraw != nil {
 		c.Districts = a.Redraw.Districts

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/atlas"
 )
 
 // Limits that follow from the widths of fields on the air and on disk.
@@ -53,6 +54,8 @@ type Config struct {
 	Danger    []api.Rule    `json:"danger,omitempty"`
 	Stretches api.Stretches `json:"stretches,omitempty"`
 	Districts api.Districts `json:"districts,omitempty"`
+	// Lines are those of the stretches that have one.
+	Lines []atlas.Line `json:"lines,omitempty"`
 	// Remind is how long after its last ask a danger that is still met asks again. 0 means DefaultRemind.
 	Remind time.Duration `json:"remind,omitempty"`
 
@@ -121,6 +124,8 @@ type Plan struct {
 	following  *following
 	// grown spares each of a process's sensors a plan of its own.
 	grown *atomic.Pointer[Plan]
+	// drawn is the Map, once it has been asked for.
+	drawn *atomic.Pointer[api.Map]
 }
 
 // NewPlan checks a Config.
@@ -130,7 +135,7 @@ func NewPlan(c Config) (*Plan, error) {
 	if err := checkSleep(c.Sleep); err != nil {
 		return nil, err
 	}
-	p := &Plan{Config: c, grown: new(atomic.Pointer[Plan])}
+	p := &Plan{Config: c, grown: new(atomic.Pointer[Plan]), drawn: new(atomic.Pointer[api.Map])}
 	total := 0
 	for s, n := range c.Sensors {
 		if n < 1 || n > MaxSensors {

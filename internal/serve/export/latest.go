@@ -93,7 +93,16 @@ func (o *objects) appendLatestPlace(buf []byte, p *api.Place) []byte {
 		buf = append(buf, `,"silent_boil":true`...)
 	}
 	buf = appendString(append(buf, `,"direction":`...), string(p.Direction))
-	return append(o.appendRate(buf, p.Rate), '}')
+	return append(o.appendWhereabouts(o.appendRate(buf, p.Rate), p.Whereabouts), '}')
+}
+
+// appendWhereabouts adds their fields to the object that is being written.
+func (o *objects) appendWhereabouts(buf []byte, w api.Whereabouts) []byte {
+	text, err := gojson.Marshal(w)
+	if o.err = cmp.Or(o.err, err); len(text) <= len("{}") {
+		return buf
+	}
+	return append(append(buf, ','), text[1:len(text)-1]...)
 }
 
 func (o *objects) appendLastReading(buf []byte, r *api.LastReading) []byte {

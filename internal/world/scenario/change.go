@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/atlas"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -70,16 +71,19 @@ func (s *Scenario) LastPlan(start roster.Time) (*roster.Plan, error) {
 	return plan, err
 }
 
-// ParseStretches reads a value of layout.stretches, for a network of so many subregions.
-func ParseStretches(text string, subregions int) (api.Stretches, error) {
+// ParseStretches reads a value of layout.stretches for a network, and the files of their lines.
+func ParseStretches(text string, plan *roster.Plan) (api.Stretches, []atlas.Line, error) {
 	set, err := parsePair("layout.stretches", "layout.stretches="+text)
 	sc := Default()
-	sc.Layout.Subregions = subregions
+	sc.Layout.Subregions, sc.Layout.Length = plan.Subregions(), plan.Length
 	if err == nil {
 		err = set.apply(sc)
 	}
 	if err == nil {
 		err = sc.Layout.checkStretches()
 	}
-	return append(api.Stretches{}, sc.Layout.stretches()...), err
+	if err == nil {
+		err = sc.Layout.readLines()
+	}
+	return append(api.Stretches{}, sc.Layout.stretches()...), sc.Layout.lines, err
 }

@@ -77,6 +77,9 @@ func (s *Scenario) admitNew() error {
 	if err := s.checkFiles(); err != nil {
 		return err
 	}
+	if err := s.Layout.readLines(); err != nil {
+		return err
+	}
 	plan, err := s.Plan(0)
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ func (s *Scenario) Config(start roster.Time) roster.Config {
 	c.Scales[roster.Pressure], _ = p.Pressure.bands(roster.Pressure) // Check has reported any error
 	c.Scales[roster.Moisture], _ = p.Moisture.bands(roster.Moisture)
 	c.ShardSize, c.Replicas = s.Deployment.ShardSize, s.Deployment.Replicas
-	c.Stretches, c.Danger, c.Remind = l.stretches(), s.rules(), p.Remind
+	c.Stretches, c.Lines, c.Danger, c.Remind = l.stretches(), l.lines, s.rules(), p.Remind
 	return c
 }
 

@@ -3,6 +3,7 @@ package scenario
 import (
 	"time"
 
+	"example.com/levee/internal/proto/atlas"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/attack"
 	"example.com/levee/internal/world/field"
@@ -60,6 +61,8 @@ type Layout struct {
 	Range  float64 `yaml:"range"`
 
 	Stretches []Stretch `yaml:"stretches"`
+	// lines are those of the Stretches, once their files have been read.
+	lines []atlas.Line
 }
 
 // Size is the number of sensors in some subregions.

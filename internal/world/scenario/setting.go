@@ -146,5 +146,8 @@ func (s *Scenario) files() []*string {
 	for i := range s.Values.Replays {
 		paths = append(paths, &s.Values.Replays[i].File, &s.Values.Replays[i].BarometerFile)
 	}
+	for i := range s.Layout.Stretches {
+		paths = append(paths, &s.Layout.Stretches[i].Line)
+	}
 	return paths
 }

@@ -16,11 +16,19 @@ const maxStretchName = 60
 type Stretch struct {
 	Name       string           `yaml:"name"`
 	Subregions field.Subregions `yaml:"subregions"`
+	// Line is a GeoJSON file with its crest, from its first subregion to its last unless Reverse is set.
+	// Feature chooses among the file's lines, as in linefile.Wanted.
+	Line    string `yaml:"line,omitempty"`
+	Feature string `yaml:"feature,omitempty"`
+	Reverse bool   `yaml:"reverse,omitempty"`
+	// KM and Protects are as in api.Stretch.
+	KM       *float64 `yaml:"km,omitempty"`
+	Protects string   `yaml:"protects,omitempty"`
 }
 
 func (l *Layout) stretches() (all api.Stretches) {
 	for _, s := range l.Stretches {
-		all = append(all, api.Stretch{Name: s.Name, Subregions: s.Subregions.In(l.Subregions)})
+		all = append(all, api.Stretch{Name: s.Name, Subregions: s.Subregions.In(l.Subregions), KM: s.KM, Protects: s.Protects})
 	}
 	return all
 }
@@ -48,5 +56,5 @@ func (l *Layout) checkStretches() error {
 			return err
 		}
 	}
-	return nil
+	return l.checkMap()
 }
