@@ -287,7 +287,9 @@ paths:
     get:
       operationId: status
       summary: The network's settings and the state of its storage nodes
-      parameters: [{$ref: "#/components/parameters/subregions"}]
+      parameters:
+        - {$ref: "#/components/parameters/subregions"}
+        - {name: by, in: query, description: "Asks for the short form, which sums the nodes up by district. It lists no stretches, and only the nodes and control processes that need attention: at most 100 nodes.", schema: {type: string, enum: [district]}}
       responses:
         "200":
           description: The status.
@@ -1255,6 +1257,16 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         controls: {type: array, items: {$ref: "#/components/schemas/Control"}}
         webhook: {$ref: "#/components/schemas/Webhook"}
+        by_district: {type: array, items: {$ref: "#/components/schemas/DistrictStatus"}, description: Only in the short form.}
+        control_states: {type: object, additionalProperties: {type: integer}, description: "Only in the short form: the control processes, counted by state."}
+    DistrictStatus:
+      type: object
+      required: [district, subregions, nodes]
+      properties:
+        district: {type: string, description: Empty for the subregions that are in none.}
+        subregions: {type: string, description: "Those of its subregions that were asked about, such as `0-249`."}
+        nodes: {type: object, additionalProperties: {type: integer}, description: "Their storage nodes, counted by state."}
+        unwell: {type: string, description: "The subregions whose nodes are not up, lack a copy or disk space, have troubles, or have had readings dropped."}
     ClockStatus:
       description: How this control process's clock compares with the sensors' and the other servers'. Unless it is in step, the process answers no queries.
       type: object

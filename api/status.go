@@ -34,9 +34,14 @@ type Status struct {
 	// Nodes has every subregion that was asked for. The state is "unknown"
 	// where no control process of its shard could be reached.
 	Nodes []Node `json:"nodes"`
-	// Controls has every control process. Webhook is nil if there is none.
+	// Controls has the control processes of those subregions' shards, and of the shards beside the one that answered.
 	Controls []Control `json:"controls"`
-	Webhook  *Webhook  `json:"webhook,omitempty"`
+	// Webhook is nil if there is none.
+	Webhook *Webhook `json:"webhook,omitempty"`
+
+	// ByDistrict and ControlStates are set in the short form. That has no Stretches, and only the Nodes and Controls that need attention.
+	ByDistrict    []DistrictStatus     `json:"by_district,omitempty"`
+	ControlStates map[ControlState]int `json:"control_states,omitempty"`
 }
 
 // ClockStatus is how a control process's clock compares with the sensors' and

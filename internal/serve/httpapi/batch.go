@@ -65,7 +65,6 @@ type batches struct {
 	lanes convoy.Lanes[lane, rider, *outcome]
 	// Tests raise this constant.
 	waitPerShard, longestWait time.Duration
-	delegation
 
 	mu sync.Mutex
 	// alone has the time until which each of some shapes goes alone.
@@ -187,7 +186,7 @@ func (s *Server) runBatch(ctx context.Context, way lane, riders []rider) []*outc
 	var asking sync.WaitGroup
 	for first := 0; first < len(distinct); first += most {
 		asking.Go(func() {
-			copy(found[first:], s.askHubOrShards(ctx, way, distinct[first:min(first+most, len(distinct))]))
+			copy(found[first:], s.askShards(ctx, way, distinct[first:min(first+most, len(distinct))]))
 		})
 	}
 	asking.Wait()

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -113,7 +112,7 @@ func (w *tapped) meet() {
 
 func TestNoQueryTakesAReplyWhoseProbeWasSentBeforeItArrived(t *testing.T) {
 	t.Parallel()
-	for name, at := range map[string][]int{"at one process": {0, 0, 0}, "by way of the hub": {0, 1, 3}} {
+	for name, at := range map[string][]int{"at one process": {0, 0, 0}, "at several": {0, 1, 3}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newTapped(t, 4)
@@ -126,7 +125,7 @@ func TestNoQueryTakesAReplyWhoseProbeWasSentBeforeItArrived(t *testing.T) {
 			for _, control := range at {
 				later = append(later, w.begin(w.client(control), q))
 			}
-			w.eventually("they wait, or have left the hub", func() bool {
+			w.eventually("they wait, or have been sent", func() bool {
 				return w.servers[0].batches.lanes.Waiting()+w.count(answersAt(2)) > len(at)
 			})
 			if release(); first().Subregions[5].Label != api.Complete {
@@ -207,34 +206,6 @@ func TestAQueryThatAShardRefusesSpoilsNoOtherOfItsBatch(t *testing.T) {
 	asking.Wait()
 }
 
-func TestAProcessAsksTheShardsItselfIfItsHubFails(t *testing.T) {
-	t.Parallel()
-	w, q := newTapped(t, 4), alarming(0, 7)
-	w.meet()
-	delegate, s := endpoint{0, shardPrefix + shardDelegate.name}, w.servers[2]
-	whole := must(w.client(0).Query(t.Context(), q))
-	same := func(when string, from int) {
-		s.batches.failedAt.Store(nil)
-		if a := must(w.client(2).Query(t.Context(), q)); !slices.Equal(a.Subregions[from:], whole.Subregions[from:]) || from == 0 && (a.Totals != whole.Totals || !reflect.DeepEqual(a.Gaps, whole.Gaps) || !slices.Equal(a.Readings, whole.Readings)) {
-			t.Errorf("%s: %+v", when, a.Subregions)
-		}
-	}
-	if same("by way of the hub", 0); s.batches.failedAt.Load() == nil && w.count(delegate) != 1 {
-		t.Error("the hub was not asked")
-	}
-	release := w.hold(delegate)
-	same("while the hub hangs", 0)
-	release()
-	cut := *w.servers[0].peers.clients()
-	broken := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
-	defer broken.Close()
-	cut.byShard = append(cut.byShard[:3:3], &peerShard{crowdedFrom: 512, client: must(client.New(client.Config{Servers: []string{broken.URL}})), patience: time.Minute})
-	w.servers[0].peers.current.Store(&cut)
-	same("while only the hub is cut off from a shard", 0)
-	w.killed[0].Store(true)
-	same("once the hub is dead", 2)
-}
-
 func TestListsThatWaitTogetherShareARoundThatBeginsAfterThem(t *testing.T) {
 	t.Parallel()
 	w := newTapped(t, 4)
@@ -256,28 +227,6 @@ func TestListsThatWaitTogetherShareARoundThatBeginsAfterThem(t *testing.T) {
 	if asking.Wait(); w.count(records) != 2 {
 		t.Errorf("the shard had %d requests", w.count(records))
 	}
-}
-
-func TestAProcessThatRestsStillHearsOfAFarShardsNewsAndDeath(t *testing.T) {
-	t.Parallel()
-	w := newTapped(t, 4)
-	s := w.servers[1]
-	inBackground(t, w.servers[0].watchControls)
-	inBackground(t, s.watchControls)
-	w.eventually("it has stopped asking", s.records.mirrors[3].current.Load)
-	must(w.client(3).ActOnSensor(t.Context(), deadSensor, "retire", api.Note{By: "ann"}))
-	entries, _ := w.controls[3].Entries()
-	w.eventually("it has the news, though no list was asked for", func() bool {
-		had, _ := s.records.mirrors[3].Ask()
-		return had[w.servers[3].life] >= len(entries)
-	})
-	w.eventually("it has stopped again", s.records.mirrors[3].current.Load)
-	w.kill(2)
-	w.kill(3)
-	w.eventually("it has raised both alarms", func() bool { return len(s.alarmedControls()) == 2 })
-	w.killed[2].Store(false)
-	w.killed[3].Store(false)
-	w.eventually("it has closed both", func() bool { return len(s.alarmedControls()) == 0 })
 }
 
 func TestASettingIsTakenUpInPlace(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 var labelledPaths = []string{"/v1/readings", "/v1/readings/stream", "/v1/overview", "/v1/series", "/v1/latest", "/v1/proof"}
 
 // shardLists are the calls between shards that another replica may answer better.
-var shardLists = []string{"nodes", "sensors", "maintenance", "records", "news", "tallies", "evidence", "judged"}
+var shardLists = []string{"nodes", "sensors", "maintenance", "records", "news", "evidence", "judged"}
 
 // markDoubtful has the client try another replica, and keep this reply if none does better.
 func (c *call) markDoubtful(why api.Doubts) {

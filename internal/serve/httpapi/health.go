@@ -52,9 +52,6 @@ func (s *Server) describeReadiness(h http.Header) error {
 		return err
 	}
 	h.Set(startHeader, s.peers.states.ownStart)
-	if s.Plan.Shards() >= wideFrom {
-		h.Set(recordsHeader, s.recordsMark())
-	}
 	if shards := s.peers.states.unreached(s.Plan); shards != "" {
 		h.Set(unreachedHeader, shards)
 	}

@@ -50,7 +50,7 @@ func newMetrics(s *Server) *metrics {
 	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_ledger_behind_seconds", Help: "How long the oldest new batch or reply has waited to be entered. Answers are late by as much."},
 		func() float64 { return s.Node.Unentered(s.Now()).Seconds() })
 	gauge("levee_subregions", "Subregions of the whole levee, in every shard.", s.Plan.Subregions)
-	gauge("levee_controls_out", "Control processes that this one finds down or not ready, whether or not their alarms are cleared.", func() int {
+	gauge("levee_controls_out", "Control processes of this shard and those beside it that this one finds down or not ready, whether or not their alarms are cleared.", func() int {
 		return len(slices.DeleteFunc(s.controlStates(), func(c api.Control) bool { return !isOut(c) }))
 	})
 	gauge("levee_streams", "Streams that are open.", s.feeds.streams)

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -45,9 +44,6 @@ type peers struct {
 	log       *slog.Logger
 	// shortOfCPU reports whether this process is.
 	shortOfCPU func() bool
-
-	// hubsRoundTrip stands for those of the shards while the hub asks them.
-	hubsRoundTrip atomic.Int64
 
 	// mu is held while current is replaced.
 	mu      sync.Mutex
@@ -203,6 +199,25 @@ func (p *peers) near() []int {
 	})
 }
 
+// isBeside reports whether a shard is this process's own, or next to it in the ring of shards.
+func (p *peers) isBeside(shard int) bool {
+	apart := max(shard-p.shard, p.shard-shard)
+	return apart <= 1 || apart == p.plan.Shards()-1
+}
+
+// alwaysWatches reports whether a process is of the shards beside this one, or a partner.
+func (p *peers) alwaysWatches(index int) bool {
+	return p.isBeside(p.plan.Serves(index)) || p.plan.ConfirmTogether(p.index, index)
+}
+
+// addressOf returns a process's URL, or "" if that is not known.
+func (p *peers) addressOf(index int) string {
+	if servers := p.clients().config.Servers; index < len(servers) {
+		return servers[index]
+	}
+	return ""
+}
+
 // markedReply is an out for askShard that also takes whether the reply is degraded.
 type markedReply struct {
 	out      any
@@ -233,9 +248,6 @@ func (p *peers) askShard(ctx context.Context, shard int, path string, patience t
 	reply, err := other.post(ctx, path, body)
 	if err != nil {
 		p.failures.Inc()
-		if patience >= p.patience && asProblem(err) == nil && !errors.Is(err, context.Canceled) {
-			p.states.noteFailure(shard)
-		}
 		p.log.Debug("shard did not answer", "shard", shard, "call", callName(path), "error", err)
 		return err
 	}
@@ -282,20 +294,10 @@ func (p *peers) check(ctx context.Context, index int) bool {
 
 // roundTrip returns the longest that another shard has said it has to a storage node.
 func (p *peers) roundTrip() (longest time.Duration) {
-	longest = time.Duration(p.hubsRoundTrip.Load())
 	for _, other := range p.clients().byShard {
 		if other != nil {
 			longest = max(longest, other.roundTrip())
 		}
 	}
 	return longest
-}
-
-// suspectAll has every other shard asked for a sign of life.
-func (p *peers) suspectAll(ctx context.Context) {
-	for _, other := range p.clients().byShard {
-		if other != nil {
-			other.suspect(ctx)
-		}
-	}
 }

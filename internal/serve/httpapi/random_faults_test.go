@@ -201,7 +201,7 @@ func TestRandomFaults(t *testing.T) {
 				for control, c := range at {
 					w.eventually("each process has recovered", func() bool { return w.answersAllBut(c, nil) })
 					for _, other := range w.servers[control].peers.others() {
-						w.servers[control].peers.check(t.Context(), other) // so that it knows its hub
+						w.servers[control].peers.check(t.Context(), other)
 					}
 				}
 				w.noteAndList(at)

@@ -6,13 +6,11 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/alarm/oplog"
-	"example.com/levee/internal/gateway/bulletin"
 	"example.com/levee/internal/gateway/mirror"
 	"example.com/levee/internal/serve/admit"
 )
@@ -32,8 +30,6 @@ type shardMirror struct {
 	*mirror.Mirror
 	// catchingUp has room for the one caller who reads on through a long history.
 	catchingUp chan struct{}
-	// current is set while the bulletin shows that the shard answers, and has no news.
-	current atomic.Bool
 }
 
 func (s *Server) newRecords() *records {
@@ -175,14 +171,10 @@ func (s *Server) collectFrom(ctx context.Context, who admit.Client, shards []int
 
 // askForRecords returns the doubts of each of some shards, but for this process's own.
 func (s *Server) askForRecords(ctx context.Context, who admit.Client, shards []int) []shardDoubts {
-	var unchanged map[int]bool
-	if len(shards) == s.Plan.Shards() { // the hub asks them all
-		unchanged = s.unchanged(ctx, who)
-	}
 	lacking := make([]shardDoubts, len(shards))
 	var asking sync.WaitGroup
 	for i, shard := range shards {
-		if shard == s.shard || unchanged[shard] {
+		if shard == s.shard {
 			continue
 		}
 		asking.Go(func() {
@@ -249,7 +241,6 @@ func (m *shardMirror) read(patience time.Duration, ask func(mirror.Cursors) (mir
 // followRecords keeps up with a shard's records until ctx ends, so that no request has much to read or to group.
 func (s *Server) followRecords(ctx context.Context, shard int) {
 	for who := (admit.Client{Name: "alarms", Duty: true}); ; {
-		marks, askedAt, settled := s.postedMarks(shard), time.Now(), false
 		if shard == s.shard {
 			if s.Node.Ready() {
 				s.alarmIndex()
@@ -257,33 +248,15 @@ func (s *Server) followRecords(ctx context.Context, shard int) {
 			}
 		} else if news, err := s.readShard(ctx, shardNews, who, shard); err == nil {
 			s.readOtherReplicas(ctx, who, shard, &news)
-			settled = len(news.Doubted)+len(s.records.mirrors[shard].Beyond(&news)) == 0 && s.peers.states.board.Posted(news.Control).Records != ""
 		} else if errors.Is(err, errLongHistory) {
 			continue
-		} else {
-			askedAt, settled = time.Now(), !slices.ContainsFunc(marks, func(m bulletin.Mark) bool { return !m.Down })
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(askReplicaEvery):
 		}
-		if settled && marks != nil {
-			s.restFromReading(ctx, shard, marks, askedAt)
-		}
 	}
-}
-
-// restFromReading waits while a shard's marks are those that it had before it was last asked, and it has failed no call since.
-func (s *Server) restFromReading(ctx context.Context, shard int, marks []bulletin.Mark, askedAt time.Time) {
-	m, states := s.records.mirrors[shard], s.peers.states
-	defer m.current.Store(false)
-	states.board.Rest(ctx, func() bool {
-		same := slices.Equal(marks, s.postedMarks(shard)) && !states.failedSince(shard, askedAt) &&
-			!slices.ContainsFunc(s.Plan.ReplicasOf(shard), func(index int) bool { return !states.board.Agrees(index) })
-		m.current.Store(same && slices.ContainsFunc(s.Plan.ReplicasOf(shard), states.isUp))
-		return same
-	})
 }
 
 // among returns those of some subregions that are also in others, which are ascending.

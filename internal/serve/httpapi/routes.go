@@ -126,13 +126,12 @@ var routes = []route{
 
 // privateRoutes are for other control processes, the console and Levee's developers.
 var privateRoutes = []route{
-	shardAnswer.route(), shardMissed.route(), shardRows.route(), shardWatermark.route(), shardNodes.route(), shardJudged.route(), shardRecords.route(), shardSensors.route(),
+	shardAnswer.route(), shardMissed.route(), shardRows.route(), shardWatermark.route(), shardSurvey.route(), shardJudged.route(), shardRecords.route(), shardSensors.route(),
 	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
 	shardNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(), shardAttended.route(), shardImport.route(), shardPollStorage.route(),
-	shardWatermarks.route(), shardAnswers.route(), shardDelegate.route(), shardTallies.route(),
+	shardWatermarks.route(), shardAnswers.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", keptPath, operator, false, (*Server).exchangeKept},
-	{"POST", bulletinPath, operator, false, (*Server).postBulletin},
 	{"POST", storedPath, operator, false, (*Server).sayIfStored},
 	{"POST", exchangePath, operator, false, (*Server).exchange},
 	{"POST", revision.CanvassPath, operator, false, (*Server).vote},

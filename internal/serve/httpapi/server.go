@@ -122,8 +122,6 @@ type Server struct {
 	batches    batches
 	lists      sharedLists
 	stragglers stragglers
-	// alarmed is what alarmedControls returned at the last bulletin.
-	alarmed atomic.Pointer[[]string]
 	// granting is held while a token is added.
 	granting sync.Mutex
 	// saving is full while a goroutine saves the revisions, so that a disk which hangs keeps only one.
@@ -149,9 +147,9 @@ func New(o Options) (*Server, error) {
 	s.saving = make(chan struct{}, 1)
 	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
 	s.batches = batches{waitPerShard: waitPerShard, longestWait: longestWait, alone: map[string]time.Time{}}
-	s.batches.lanes.Run, s.lists.records.Run, s.lists.nodes.Run = s.runBatch, askOnce[[]shardDoubts], askOnce[nodeList]
+	s.batches.lanes.Run, s.lists.records.Run = s.runBatch, askOnce[[]shardDoubts]
+	s.lists.surveys.Run, s.lists.briefSurveys.Run = askOnce[survey], askOnce[survey]
 	s.lists.glances.Run, s.lists.farPatience = askOnce[error], farPatience
-	s.lists.tallying = tallying{rounds: listLanes[tallies]{Run: askOnce[tallies], Rests: true}, from: tallyFrom, patience: watermarkPatience}
 	s.peers = newPeers(&s.Options)
 	s.peers.shortOfCPU = s.shedder.Shedding
 	s.revisionSync = revisionSync{s.peers, o.Node.Revisions, o.Wake}

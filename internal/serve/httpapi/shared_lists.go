@@ -12,10 +12,9 @@ import (
 
 // sharedLists are the rounds of the shards that every console needs each second.
 type sharedLists struct {
-	records  listLanes[[]shardDoubts]
-	nodes    listLanes[nodeList]
-	tallying tallying
-	glances  listLanes[error]
+	records               listLanes[[]shardDoubts]
+	surveys, briefSurveys listLanes[survey]
+	glances               listLanes[error]
 	// farPatience is the constant, which tests raise.
 	farPatience time.Duration
 }

@@ -9,41 +9,23 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-var shardNodes = shardCall[[]int, []api.Node]{"nodes", func(s *Server, _ *call, subregions []int) ([]api.Node, error) {
-	nodes := slices.DeleteFunc(s.Node.Nodes(s.Now()), func(n api.Node) bool {
-		_, asked := slices.BinarySearch(subregions, n.Subregion)
-		return !asked
-	})
-	for i := range nodes {
-		nodes[i].Vitals = s.storageVitals(nodes[i].Subregion)
-	}
-	return nodes, s.owns(subregions...)
-}}
-
-// nodeList is shared between requests. It is behind if only a process that is cut off has answered for some.
-type nodeList struct {
-	nodes  []api.Node
-	behind bool
-}
-
-func (s *Server) listNodes(c *call, subregions []int) nodeList {
-	nodes, unreachable, behind := collectNoting(s, c, shardNodes, subregions)
-	for _, n := range unreachable {
-		nodes = append(nodes, api.Node{Subregion: n, State: api.StateUnknown, Reason: "no control process of its shard answered"})
-	}
-	slices.SortFunc(nodes, func(a, b api.Node) int { return cmp.Compare(a.Subregion, b.Subregion) })
-	return nodeList{nodes, behind != nil}
-}
-
 func (s *Server) status(c *call) error {
-	subregions, err := s.onlySubregions(c)
+	params, err := c.only("subregions", "by")
 	if err != nil {
 		return err
 	}
-	found, err := together(c.Context(), s, &s.lists.nodes, c.client, subregions, func(c *call) nodeList { return s.listNodes(c, subregions) })
+	brief, err := wantsBrief(params)
 	if err != nil {
 		return err
-	} else if found.behind {
+	}
+	subregions, err := s.subregions(params)
+	if err != nil {
+		return err
+	}
+	found, err := s.surveyOf(c, surveyQuery{subregions, brief})
+	if err != nil {
+		return err
+	} else if found.Behind {
 		c.markDoubtful(api.MayLackRecords)
 	}
 
@@ -53,7 +35,7 @@ func (s *Server) status(c *call) error {
 		Clock:   api.ClockStatus{State: verdict.String(), OffsetSeconds: by.Seconds(), Reason: s.Node.ClockTrouble(verdict, by)},
 		Control: s.Index, Vitals: s.ownVitals(), Role: c.role.String(), TokenName: c.name, Now: now.Stamp(), Watermark: s.Node.Watermark(now).Stamp(), Start: plan.Start.Stamp(),
 		Subregions: plan.Subregions(), Sensors: plan.Enrolled(), PeriodSeconds: plan.Period.Seconds(),
-		Length: plan.Length, Width: plan.Width, Limits: map[string]api.Limits{}, Nodes: found.nodes, Controls: s.controlStates(),
+		Length: plan.Length, Width: plan.Width, Limits: map[string]api.Limits{}, Nodes: found.Nodes, Controls: s.withOwnView(found.Controls),
 		Stretches: append(api.Stretches{}, plan.InForce().Stretches...),
 	}
 	status.Unlinked, status.Linkless = s.Node.Unlinked()
@@ -63,5 +45,32 @@ func (s *Server) status(c *call) error {
 	for kind := range roster.Kind(roster.Kinds) {
 		status.Limits[kind.String()] = plan.Scales[kind].Normal.Limits()
 	}
+	if brief {
+		s.shorten(&status, subregions)
+	}
 	return c.writeJSON(http.StatusOK, &status)
+}
+
+// shorten gives the short form to a status whose nodes are those that need attention.
+func (s *Server) shorten(status *api.Status, subregions []int) {
+	for _, district := range s.splitByDistrict(subregions) {
+		sum := api.DistrictStatus{District: district.Name, Subregions: district.Subregions.String(), Nodes: map[string]int{}}
+		var unwell api.Subregions
+		for _, subregion := range district.Subregions {
+			i, listed := slices.BinarySearchFunc(status.Nodes, subregion, func(n api.Node, subregion int) int { return cmp.Compare(n.Subregion, subregion) })
+			state := api.StateUp
+			if listed {
+				state, unwell = status.Nodes[i].State, append(unwell, subregion)
+			}
+			sum.Nodes[state]++
+		}
+		sum.Unwell = unwell.String()
+		status.ByDistrict = append(status.ByDistrict, sum)
+	}
+	status.ControlStates = map[api.ControlState]int{}
+	for _, control := range status.Controls {
+		status.ControlStates[control.State]++
+	}
+	status.Controls = slices.DeleteFunc(status.Controls, func(c api.Control) bool { return !c.NeedsAttention() })
+	status.Nodes, status.Stretches = status.Nodes[:min(len(status.Nodes), api.MostUnwell)], api.Stretches{}
 }

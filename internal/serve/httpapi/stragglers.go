@@ -12,6 +12,9 @@ import (
 // A wide query loads all its shards alike. So if only a few of them refuse it for overload, the trouble is theirs,
 // as when their machines are starved. They then cost their own parts, as dead ones do, and hide no flood elsewhere.
 
+// A query is wide from so many shards.
+const wideFrom = 4
+
 // refusalLasts is how long a shard counts as overloaded after a refusal.
 const refusalLasts = 5 * time.Second
 

@@ -165,7 +165,7 @@ func (st *incidentNotices) partial(a *api.Alarm) bool {
 	return slices.ContainsFunc(s.severed(), func(shard int) bool { return st.silent[shard] })
 }
 
-// refresh asks the other shards for their news. Unless a notice may be about to go, the bulletin will do for the far ones.
+// refresh asks the other shards for their news. Unless a notice may be about to go, it leaves out the far ones.
 func (st *incidentNotices) refresh(ctx context.Context) {
 	s := st.server
 	st.heard[s.shard] = true
@@ -175,8 +175,8 @@ func (st *incidentNotices) refresh(ctx context.Context) {
 		st.entries, st.stirred = len(own), time.Now()
 	}
 	var others sync.WaitGroup
-	for shard, m := range s.records.mirrors {
-		if far := max(shard-s.shard, s.shard-shard) > 1; far && m.current.Load() && time.Since(st.stirred) > 2*s.webhookHold() && !st.silent[shard] {
+	for shard := range s.records.mirrors {
+		if !s.peers.isBeside(shard) && st.heard[shard] && time.Since(st.stirred) > 2*s.webhookHold() && !st.silent[shard] {
 			continue
 		}
 		// A shard out of reach must not hold up this one's alarms.

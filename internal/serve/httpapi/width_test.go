@@ -314,3 +314,27 @@ func TestACrowdOfWideRequestsOpensNoMoreConnectionsThanItsShareOfFiles(t *testin
 		t.Errorf("%d connections were open at once", most)
 	}
 }
+
+func TestAShardRaisesAndEndsTheAlarmsOfADeadRunAndAsksNoFurther(t *testing.T) {
+	t.Parallel()
+	w := newWide(t, 12)
+	w.keepRunning()
+	s, dead := w.servers[w.at], api.Span(w.at+2, w.at+7)
+	for _, control := range dead {
+		w.kill(control)
+	}
+	inBackground(t, s.watchControls)
+	w.eventually("it has raised an alarm for each", func() bool { return len(s.alarmedControls()) == len(dead) })
+	for _, control := range dead {
+		w.killed[control].Store(false)
+	}
+	w.eventually("it has closed them", func() bool { return len(s.alarmedControls()) == 0 })
+	w.eventually("it watches only its neighbours again", func() bool { return len(s.controlsToWatch()) == 5 })
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for call := range w.calls {
+		if distance := must(strconv.Atoi(strings.Fields(call)[0])); distance < -1 || distance > 4 {
+			t.Errorf("it has made the call %q", call)
+		}
+	}
+}

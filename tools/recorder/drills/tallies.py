@@ -1,4 +1,4 @@
-"""Lists of alarms and actions with eight shards, from which on a hub tells the others which shards have news."""
+"""Lists of alarms and actions with eight shards, while a process of the first fails."""
 
 import concurrent.futures
 import json
@@ -26,7 +26,7 @@ def listed(r: Run, replica: int, kind: str) -> set[str] | None:
 
 def note(r: Run, replica: int, subregion: int) -> set[str]:
     reply = r.post("/v1/notes", replica, subregions=str(subregion))
-    r.expect("P366", "a note is confirmed while a hub is out", reply.get("status") == 200, reply)
+    r.expect("P366", "a note is confirmed while a far process is out", reply.get("status") == 200, reply)
     return {reply["sent"]["request_id"]} if reply.get("status") == 200 else set()
 
 
@@ -35,7 +35,7 @@ def everywhere(r: Run, kind: str, owed: set[str], why: str) -> None:
 
     def first_whole(n: int) -> None:
         found = r.until(lambda: None if (names := listed(r, n, kind)) is None else [names], 15)
-        r.expect("P366", "lists are whole while one hub is out", found, f"{why}: the {kind} of control {n}")
+        r.expect("P366", "lists are whole while one far process is out", found, f"{why}: the {kind} of control {n}")
         if found:
             r.expect("P365", "a whole list has what another shard had before", owed <= found[0], f"{why}: control {n} lacks {owed - found[0]}")
 
@@ -45,7 +45,7 @@ def everywhere(r: Run, kind: str, owed: set[str], why: str) -> None:
 
 @drill(EIGHT_SHARDS)
 def tallies(r: Run) -> None:
-    """A hub fails in each way while its own shard and the farthest get notes. The last note of each fault is first asked for as the hub returns."""
+    """A process fails in each way while its own shard and the farthest get notes. The last note of each fault is first asked for as it returns."""
     r.at(45)
     for fault, repair in (
         ("pause control 0", "resume control 0"),
@@ -74,7 +74,7 @@ def tallies(r: Run) -> None:
         r.fault(f"kill storage {subregion}", "pause control 0")
         told = lambda: set.intersection(*({a["id"] for a in open_alarms(r, "node-down", subregion, n)} for n in witnesses))
         owed = r.until(told, 20)
-        r.expect("P49", "node-down opens while a hub hangs", owed, subregion)
+        r.expect("P49", "node-down opens while a far process hangs", owed, subregion)
         r.fault(f"restart storage {subregion}", "resume control 0")
         everywhere(r, "alarms", owed, f"storage {subregion}")
         r.whole()

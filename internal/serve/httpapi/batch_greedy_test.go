@@ -4,26 +4,8 @@ import (
 	"net/http"
 	"testing"
 
-	"example.com/levee/api"
 	"example.com/levee/internal/serve/admit"
 )
-
-func TestTheHubPassesOnADegradedReplyThatNobodyCouldBetter(t *testing.T) {
-	t.Parallel()
-	w := newTapped(t, 4)
-	w.meet()
-	w.dead[6].Store(true)
-	w.dead[7].Store(true)
-	w.eventually("the last shard marks its replies", func() bool {
-		resp, _ := w.requestAt(3, http.MethodGet, "/v1/readings?"+alarming(6, 7).Values().Encode(), operatorToken, "")
-		return resp.Header.Get(api.DegradedHeader) != ""
-	})
-	s := w.servers[1]
-	queries := []batched{{shardQuery: shardQuery{must(s.resolve(alarming(0, 7))), maxEntries}}}
-	if _, err := s.askHub(t.Context(), 0, lane{subregions: "0-7"}, queries); err != nil {
-		t.Errorf("the process must ask every shard again: %v", err)
-	}
-}
 
 func TestAGreedyClientsRefusalReachesNoOtherWithTheSameQuery(t *testing.T) {
 	t.Parallel()
