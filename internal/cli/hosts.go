@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -54,20 +56,53 @@ func listHosts(out io.Writer, dir string) error {
 	if err != nil {
 		return err
 	}
-	hosts, processes := d.Hosts(), d.ByHost()
-	if len(hosts) == 0 {
+	if !d.Spread() {
 		return fmt.Errorf("%s was made for one machine", dir)
 	}
-	ports := d.PortCounts(hosts)
-	t := newTable(out, "HOST", "ADDRESS", "PORTS", "CONTROL", "STORAGE", "RADIO", "SENSORS")
+	return writeHosts(out, d, func(numbers api.Subregions) any { return numbers })
+}
+
+// writeHosts prints a row for each machine, with what show makes of the numbers of its processes in each role.
+// The columns that a network without standbys, gateways or sites lacks come last.
+func writeHosts(out io.Writer, d *deploy.Directory, show func(numbers api.Subregions) any) error {
+	hosts, processes := d.Hosts(), d.ByHost()
+	roles := []message.Role{message.Control, message.Storage, message.Radio, message.Sensors}
+	if d.Plan.Standby {
+		roles = append(roles, deploy.Standby)
+	}
+	if d.Plan.Gateways > 0 {
+		roles = append(roles, message.Gateway)
+	}
+	heading := []any{"HOST", "ADDRESS", "PORTS"}
+	for _, role := range roles {
+		heading = append(heading, strings.ToUpper(string(role)))
+	}
+	namesSites := slices.ContainsFunc(hosts, func(h deploy.Host) bool { return h.Site != "" })
+	if namesSites {
+		heading = append(heading, "SITE")
+	}
+	t, ports := newTable(out, heading...), d.PortCounts(hosts)
 	for _, h := range hosts {
 		runs := map[message.Role]api.Subregions{}
 		for _, who := range processes[h.Name] {
-			runs[who.Role] = append(runs[who.Role], who.Index)
+			runs[d.ListedRole(who)] = append(runs[d.ListedRole(who)], who.Index)
 		}
-		t.row(h.Name, h.Address, fmt.Sprintf("%d-%d", h.Port, h.Port+ports[h.Name]-1), runs[message.Control], runs[message.Storage], runs[message.Radio], runs[message.Sensors])
+		row := []any{h.Name, h.Address, fmt.Sprintf("%d-%d", h.Port, h.Port+ports[h.Name]-1)}
+		for _, role := range roles {
+			row = append(row, show(runs[role]))
+		}
+		if namesSites {
+			row = append(row, h.Site)
+		}
+		t.row(row...)
 	}
-	return t.flush()
+	if err := t.flush(); err != nil {
+		return err
+	}
+	for _, doubt := range d.Doubts() {
+		fmt.Fprintf(out, "\n%s\n", doubt)
+	}
+	return nil
 }
 
 func readHosts(path string) ([]deploy.Host, error) {

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/run/cluster"
@@ -31,8 +31,10 @@ func initCommand() *cobra.Command {
 share to DIR/hosts/NAME. Copy a share to its machine and run 'levee up --host NAME'
 there. DIR itself holds the Authority's secrets, and is the --dir of status, query and load.
 
-Each line of FILE is NAME [ADDRESS[:PORT] [ROLE,...]]. The address defaults to the
-name, the first port to 7070, and the roles to control, storage, radio and sensors.
+Each line of FILE is NAME [ADDRESS[:PORT] [ROLE,...]] [site=NAME]. The address defaults
+to the name, the first port to 7070, and the roles to control, storage, radio and sensors.
+Standbys and gateways go to the control machines, unless some lines list the role standby
+or gateway. Give each of these machines its site, so that no one site has a whole shard.
 
 With --host instead of --hosts, init makes one share again, for a machine that was lost.`,
 		Example: `  levee init storm --hosts hosts.txt --start-in 10m
@@ -83,28 +85,21 @@ func (f *initFlags) plan(cmd *cobra.Command, args []string) error {
 			return err
 		}
 	}
-	processes := d.ByHost()
-	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "HOST\tADDRESS\tPORTS\tCONTROL\tSTORAGE\tRADIO\tSENSORS")
-	for _, h := range hosts {
-		n := map[message.Role]int{}
-		for _, who := range processes[h.Name] {
-			n[who.Role]++
-		}
-		fmt.Fprintf(table, "%s\t%s\t%d-%d\t%d\t%d\t%d\t%d\n", h.Name, h.Address, h.Port, h.Port+d.Ports()-1,
-			n[message.Control], n[message.Storage], n[message.Radio], n[message.Sensors])
+	out := cmd.OutOrStdout()
+	if err := writeHosts(out, d, func(numbers api.Subregions) any { return len(numbers) }); err != nil {
+		return err
 	}
-	for _, note := range idleNotes(hosts, processes) {
-		fmt.Fprintf(table, "\n%s\n", note)
+	for _, note := range idleNotes(d.Layout, hosts, d.ByHost()) {
+		fmt.Fprintf(out, "\n%s\n", note)
 	}
-	fmt.Fprintf(table, "\nThe network starts at %v. Copy %s to each machine, and run there:\n", d.Plan.Start, d.SharePath("NAME"))
-	fmt.Fprintln(table, "  levee up --host NAME --dir SHARE")
-	defer offerRecoveryKey(cmd, f.dir)
-	return table.Flush()
+	fmt.Fprintf(out, "\nThe network starts at %v. Copy %s to each machine, and run there:\n", d.Plan.Start, d.SharePath("NAME"))
+	fmt.Fprintln(out, "  levee up --host NAME --dir SHARE")
+	offerRecoveryKey(cmd, f.dir)
+	return nil
 }
 
 // idleNotes names the machines that were listed for a role and given no process of it, or none at all.
-func idleNotes(hosts []deploy.Host, processes map[string][]message.Addr) (notes []string) {
+func idleNotes(l deploy.Layout, hosts []deploy.Host, processes map[string][]message.Addr) (notes []string) {
 	note := func(what, advice string, idle func(deploy.Host) bool) {
 		var names []string
 		for _, h := range hosts {
@@ -117,9 +112,9 @@ func idleNotes(hosts []deploy.Host, processes map[string][]message.Addr) (notes 
 		}
 	}
 	advice := map[message.Role]string{message.Control: " To use them, raise deployment.replicas."}
-	for _, role := range deploy.Roles {
+	for _, role := range deploy.ListedRoles {
 		note(string(role)+" process", advice[role], func(h deploy.Host) bool {
-			return slices.Contains(h.Roles, role) && !slices.ContainsFunc(processes[h.Name], func(who message.Addr) bool { return who.Role == role })
+			return slices.Contains(h.Roles, role) && !slices.ContainsFunc(processes[h.Name], func(who message.Addr) bool { return l.ListedRole(who) == role })
 		})
 	}
 	note("process", "", func(h deploy.Host) bool { return len(h.Roles) == 0 && len(processes[h.Name]) == 0 })

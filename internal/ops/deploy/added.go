@@ -14,39 +14,52 @@ func (d Directory) seatAdded(before Layout, state *revision.State, answers func(
 	hosts, added := d.Hosts(), &revision.Placement{}
 	// It works on a copy, in which a replica that comes back has lost its old seat.
 	scratch := d.changes.get().With(revision.Placement{})
-	for _, i := range d.Plan.ActiveControls() {
-		if who := message.ControlAddr(i); !before.Has(who) {
+	for _, who := range d.Center() {
+		if !before.Has(who) {
 			scratch.Seats[who.String()] = revision.Seat{Moves: scratch.Seats[who.String()].Moves}
 		}
 	}
 	d.changes = newChanges(scratch)
+	seat := func(who message.Addr, to Host) {
+		seat := revision.NewMove(state, who.Process(), to.Name, d.changes.line(to, false), d.freeOffset(to.Name, who.Role)).Place
+		*added = added.With(*seat)
+		if HasPort(who.Role) { // so that the next takes another
+			d.changes.learn(*seat)
+		}
+	}
 	var radios []Move
-	for _, role := range Roles {
+	for _, role := range []message.Role{message.Radio, message.Sensors, message.Storage} {
 		s := d.newSeating(role, hosts, answers)
 		if role == message.Sensors {
 			s.followRadios(radios)
 		}
 		if !s.fill() {
-			return nil, fmt.Errorf("too few of the machines that may run %s answer, to keep its copies apart: add some with 'levee hosts apply'", role)
+			return nil, fmt.Errorf("too few of the machines that may run %s answer, to keep its copies apart: %s", role, addAdvice)
 		}
-		for i, h := range s.seats {
-			who := message.Addr{Role: role, Index: i}
-			if !d.Has(who) || before.Has(who) {
-				continue
-			}
-			to := s.hosts[h]
-			seat := revision.NewMove(state, who.Process(), to.Name, d.changes.line(to, false), d.freeOffset(to.Name, role)).Place
-			*added = added.With(*seat)
-			if HasPort(role) { // so that the next takes another
-				d.changes.learn(*seat)
-			}
+		for i := before.Count(role); i < len(s.seats); i++ {
+			who, to := message.Addr{Role: role, Index: i}, s.hosts[s.seats[i]]
+			seat(who, to)
 			if role == message.Radio {
 				radios = append(radios, Move{Who: who, To: to.Name})
 			}
 		}
 	}
+	c := d.presentCenter(hosts, answers)
+	if err := c.fill(); err != nil {
+		return nil, fmt.Errorf("%w: %s", err, addAdvice)
+	}
+	if err := c.check(); err != nil {
+		return nil, fmt.Errorf("%w. To change the machines, use 'levee hosts apply'", err)
+	}
+	for _, who := range d.Center() {
+		if !before.Has(who) {
+			seat(who, c.seats[who])
+		}
+	}
 	return added, checkPorts(hosts, d.PortCounts(hosts))
 }
+
+const addAdvice = "add some with 'levee hosts apply'"
 
 // checkAdded reports an added process that has no machine fit for it, or two processes at one port. Changes of the plan take turns and changes of the
 // machines do not, so each may have chosen seats without knowing of the other. Both publish before they check, so one finds it.
@@ -60,7 +73,7 @@ func (d *Directory) checkAdded(stays func(host string) bool) error {
 			}
 			host := d.HostOf(who)
 			beside := func(j int) bool { return d.HostOf(message.Addr{Role: role, Index: j}) == host }
-			if d.Removed(host) || !stays(host) || slices.ContainsFunc(d.apartFrom(who), beside) {
+			if d.Removed(host) || !stays(host) || d.ListedRole(who) != Standby && slices.ContainsFunc(d.apartFrom(who), beside) {
 				return fmt.Errorf("%s cannot stay on %s: %s, %w", who, host, raceAdvice, ErrUnfinished)
 			}
 		}

@@ -128,7 +128,7 @@ func (c *PlanChange) sign(ctx context.Context, w shareWriter, r *Root) error {
 		a.Keys[n] = r.storageKeys(r.issuer, n, 0).Signer.Public().(ed25519.PublicKey)
 	}
 	change := revision.Change{Amend: &a}
-	if r.Spread() {
+	if r.Spread() && !a.OnlySettings() {
 		if change.Place, err = next.seatAdded(r.Layout, r.State(), c.answers); err != nil {
 			return errors.Join(err, c.silenceOf(r.Hosts()))
 		}

@@ -70,7 +70,11 @@ func (d *Directory) CheckHosts(hosts []Host) error {
 	if !d.Spread() {
 		return fmt.Errorf("%s was made for one machine; only a network from 'levee init' has a list of them", d.Path)
 	}
-	return errors.Join(d.checkRoles(hostsByRole(hosts)), checkPorts(hosts, d.PortCounts(hosts)))
+	if err := d.checkRoles(hostsByRole(hosts)); err != nil {
+		return err
+	}
+	_, err := d.replanCenter(hosts, func(string) bool { return true })
+	return errors.Join(err, checkPorts(hosts, d.PortCounts(hosts)))
 }
 
 // Apply returns once every process runs on a wanted machine, with all its copies, and the subregions that were up are up again.
@@ -161,7 +165,7 @@ func (c *HostChange) signLines(r *Root) error {
 		case was.port(0) != h.port(0):
 			line.Earlier = append([]revision.Endpoint{{Address: was.Address, Port: was.Port}}, line.Earlier[:min(len(line.Earlier), mostEarlier-1)]...)
 			changed[h.Name], c.restarted = line, append(c.restarted, r.On(h.Name)...)
-		case !slices.Equal(was.Roles, h.Roles):
+		case !slices.Equal(was.Roles, h.Roles) || was.Site != h.Site:
 			changed[h.Name] = line
 		}
 	}

@@ -46,7 +46,7 @@ func (c *changes) seat(who message.Addr) (revision.Seat, bool) {
 // present applies the changes to a machine as it was first listed.
 func (c *changes) present(h Host) Host {
 	if m, changed := c.get().Machines[h.Name]; changed {
-		h.Address, h.Port, h.Roles = m.Address, m.Port, nil
+		h.Address, h.Port, h.Site, h.Roles = m.Address, m.Port, m.Site, nil
 		for _, role := range m.Roles {
 			h.Roles = append(h.Roles, message.Role(role))
 		}
@@ -58,7 +58,7 @@ func (c *changes) present(h Host) Host {
 // so replaces the one in force.
 func (c *changes) line(h Host, changed bool) revision.Machine {
 	m := c.get().Machines[h.Name]
-	m.Address, m.Port, m.Roles, m.Removed = h.Address, h.Port, nil, false
+	m.Address, m.Port, m.Site, m.Roles, m.Removed = h.Address, h.Port, h.Site, nil, false
 	if changed {
 		m.Version++
 	}
@@ -115,7 +115,7 @@ func (r *Root) updatePlacement() error {
 	// The manifest goes last, so that a crash before it has all this done again. On one machine, cluster.json is the supervisor's.
 	if r.Spread() {
 		if err := editInfo(r.Path, func(info *Info) {
-			*info = info.Under(r.Plan, r.ControlURLs())
+			*info = info.Under(r.Plan, r.ControlURLs(), r.GatewayURLs())
 			info.Generations = r.generations()
 		}); err != nil {
 			return err

@@ -23,6 +23,8 @@ type manifest struct {
 	RadioSize        int           `json:"radio_size"`
 	ProcessPerSensor bool          `json:"process_per_sensor,omitempty"`
 	Hosts            []Host        `json:"hosts,omitempty"`
+	// First is how the processes were first placed on those.
+	First firstPlacement `json:"first_placement,omitzero"`
 	// RootKeys says that storage nodes' first signing keys follow from the root, which no process has.
 	RootKeys bool `json:"root_keys,omitempty"`
 	// StampKeys says that sensors have keys for stamps. All have them or none, since a relay drops what has a wrong stamp.
@@ -88,7 +90,7 @@ func (m manifest) at(path string) (*Directory, error) {
 		return nil, err
 	}
 	d := &Directory{Path: path, manifest: m,
-		Placement: Placement{Layout{plan.Under(m.Amendments), m.RadioSize, m.ProcessPerSensor}, hostsByRole(m.Hosts), newChanges(m.Changes)}}
+		Placement: Placement{Layout{plan.Under(m.Amendments), m.RadioSize, m.ProcessPerSensor}, hostsByRole(m.Hosts), m.First.among(m.Hosts), newChanges(m.Changes)}}
 	switch {
 	case m.HostCounts != nil:
 		d.hosts, err = someHostsByRole(m.Hosts, m.HostCounts)
@@ -217,6 +219,14 @@ func (d *Directory) ControlURLs() []string {
 	urls := make([]string, d.Plan.Controls())
 	for i := range urls {
 		urls[i] = "https://" + d.Address(message.Addr{Role: message.Control, Index: i})
+	}
+	return urls
+}
+
+// GatewayURLs is ControlURLs for the gateways.
+func (d *Directory) GatewayURLs() (urls []string) {
+	for i := range d.Plan.Gateways {
+		urls = append(urls, "https://"+d.Address(message.GatewayAddr(i)))
 	}
 	return urls
 }

@@ -15,9 +15,12 @@ import (
 
 // Info is cluster.json: how to reach a running cluster.
 type Info struct {
-	// Control has each control process's URL, shard by shard. That is by index, unless Numbers gives the indexes.
+	// Control has each replica's URL, shard by shard. That is by index, unless Numbers gives the indexes.
 	Control []string `json:"control"`
 	Numbers []int    `json:"control_numbers,omitempty"`
+	// Standbys has their URLs by shard, and Gateways theirs by number.
+	Standbys []string `json:"standbys,omitempty"`
+	Gateways []string `json:"gateways,omitempty"`
 	Access
 	Subregions int `json:"subregions"`
 	// The control process at place c answers for ShardSize subregions, from c/Replicas*ShardSize.
@@ -38,7 +41,7 @@ type Access struct {
 	ViewerToken string `json:"viewer_token"`
 	// CA is the PEM certificate that signed the API's, if that uses TLS.
 	CA string `json:"ca,omitempty"`
-	// Generations says how often each control process has been rekeyed, among several machines, in the order of Info.Control.
+	// Generations says how often each process has been rekeyed, among several machines, in the order of Info.Control, Standbys and Gateways.
 	Generations []int `json:"generations,omitempty"`
 	// Era is that of the last restore.
 	Era int `json:"era,omitempty"`
@@ -70,11 +73,11 @@ func (p ProcessInfo) MarshalJSON() ([]byte, error) {
 
 // BlankInfo returns the part of Info that follows from the plan.
 func (d *Directory) BlankInfo() Info {
-	return Info{Processes: []ProcessInfo{}}.Under(d.Plan, nil)
+	return Info{Processes: []ProcessInfo{}}.Under(d.Plan, nil, nil)
 }
 
-// Under returns the Info with a plan's size, and the URLs of its control processes, which are given by number.
-func (info Info) Under(plan *roster.Plan, urls []string) Info {
+// Under returns the Info with a plan's size, and the URLs of its control processes and gateways, which are given by number.
+func (info Info) Under(plan *roster.Plan, urls, gateways []string) Info {
 	info.Subregions, info.ShardSize, info.Replicas = plan.Subregions(), plan.ShardSize, plan.Replicas
 	active := plan.ActiveControls()
 	info.Control, info.Numbers = nil, nil
@@ -84,6 +87,12 @@ func (info Info) Under(plan *roster.Plan, urls []string) Info {
 		}
 		if c != place {
 			info.Numbers = active
+		}
+	}
+	info.Standbys, info.Gateways = nil, gateways
+	for _, c := range plan.Standbys() {
+		if c < len(urls) {
+			info.Standbys = append(info.Standbys, urls[c])
 		}
 	}
 	return info

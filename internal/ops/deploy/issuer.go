@@ -84,7 +84,7 @@ func (d *Directory) keysOf(who message.Addr, from issuer) (k Keys, err error) {
 	state, ca := from.book.State(), from.operator.CA
 	k.Generation = state.Generation(who.Process())
 	shown := k.Generation
-	if who.Role == message.Control { // running nodes may have met such a certificate, and refuse a lower one
+	if InCenter(who.Role) { // running nodes may have met such a certificate, and refuse a lower one
 		shown = max(shown, int(d.Era()))
 	}
 	k.Identity, err = ca.Reissue(who, shown)
@@ -114,7 +114,7 @@ func (d *Directory) keysOf(who message.Addr, from issuer) (k Keys, err error) {
 		if d.manifest.Record {
 			k.Observer = &from.authority
 		}
-	case message.Control:
+	case message.Control, message.Gateway:
 		k.Authority, k.Public, k.Access, k.Revisions = &from.authority, from.public, &from.operator.Access, state.Signed()
 		if d.Spread() {
 			h, _ := d.locate(who)

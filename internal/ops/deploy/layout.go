@@ -29,6 +29,8 @@ func (l Layout) Count(role message.Role) int {
 		return p.Subregions()
 	case role == message.Control:
 		return p.Controls()
+	case role == message.Gateway:
+		return p.Gateways
 	case role == message.Sensors && l.ProcessPerSensor:
 		return p.IDs()
 	case role == message.Sensors || role == message.Radio:
@@ -45,6 +47,8 @@ func (l Layout) Served(who message.Addr) roster.Span {
 		return roster.Span{First: who.Index, Last: who.Index}
 	case who.Role == message.Control:
 		return l.Plan.Owned(who.Index)
+	case who.Role == message.Gateway:
+		return roster.Span{Last: l.Plan.Subregions() - 1}
 	case who.Role == message.Sensors && l.ProcessPerSensor:
 		home, _ := l.Plan.Home(roster.SensorID(who.Index))
 		return roster.Span{First: home, Last: home}
@@ -80,4 +84,24 @@ func (l Layout) RunnerOf(id roster.SensorID) message.Addr {
 // HasStore reports whether a process keeps data.
 func HasStore(who message.Addr) bool {
 	return who.Role == message.Storage || who.Role == message.Control
+}
+
+// InCenter reports whether a role is of the control center. Its processes hold the Authority's secret and the tokens, and serve the API.
+func InCenter(role message.Role) bool { return role == message.Control || role == message.Gateway }
+
+// Center returns the control center's processes: the replicas shard by shard, then the standbys, then the gateways.
+func (l Layout) Center() []message.Addr {
+	all := message.Controls(l.Plan.AllControls())
+	for g := range l.Plan.Gateways {
+		all = append(all, message.GatewayAddr(g))
+	}
+	return all
+}
+
+// ListedRole returns the role under which a list of machines takes a process. It tells a standby from a replica.
+func (l Layout) ListedRole(who message.Addr) message.Role {
+	if who.Role == message.Control && l.Plan.IsStandby(who.Index) {
+		return Standby
+	}
+	return who.Role
 }

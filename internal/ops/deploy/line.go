@@ -22,7 +22,7 @@ var whileIdle = net.KeepAliveConfig{Enable: true, Idle: cutTimeout, Interval: re
 
 // onlyDials reports whether a machine may be behind NAT, since none of its roles takes calls.
 func (h Host) onlyDials() bool {
-	return !slices.ContainsFunc(Roles, func(role message.Role) bool { return h.takes(role) && HasPort(role) })
+	return !h.takesCenter() && !h.takes(message.Radio)
 }
 
 // switchboards returns the machines at which lines are kept, in the order in which they are tried:

@@ -1,16 +1,8 @@
 package deploy
 
 import (
-	"bufio"
 	"fmt"
-	"io"
-	"net"
-	"regexp"
 	"slices"
-	"strconv"
-	"strings"
-
-	"golang.org/x/text/encoding/unicode"
 
 	"example.com/levee/internal/proto/message"
 )
@@ -18,111 +10,25 @@ import (
 // Roles lists the kinds of process in the order in which they start. Sensors
 // come early: they keep their readings for a late storage node, but a late
 // sensor leaves a slot silent.
-var Roles = []message.Role{message.Radio, message.Sensors, message.Storage, message.Control}
+var Roles = []message.Role{message.Radio, message.Sensors, message.Storage, message.Control, message.Gateway}
 
-// DefaultPort is the API's port, and the first of a machine's ports.
-const DefaultPort = 7070
+// countedRoles are those of which every list must have machines. A share knows how many each has.
+var countedRoles = []message.Role{message.Radio, message.Sensors, message.Storage, message.Control}
 
-// Host is one machine.
-type Host struct {
-	Name    string `json:"name"`
-	Address string `json:"address"`
-	// Port is the first of the consecutive ports that its processes listen on.
-	Port int `json:"port"`
-	// Roles are those that it may be given. None means all.
-	Roles []message.Role `json:"roles,omitempty"`
-	// Places numbers it among the machines of each role, in a list that leaves some out.
-	Places map[message.Role]int `json:"places,omitempty"`
-}
-
-// MaxHosts bounds the machines of a network.
-const MaxHosts = 10_000
-
-var hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
-
-// ParseHosts reads lines of the form "NAME [ADDRESS[:PORT] [ROLE,...]]".
-// Blank lines and anything after # are ignored.
-func ParseHosts(r io.Reader) ([]Host, error) {
-	var hosts []Host
-	seen := map[string]int{}
-	lines := bufio.NewScanner(unicode.UTF8BOM.NewDecoder().Reader(r))
-	for number := 1; lines.Scan(); number++ {
-		if strings.Contains(strings.TrimSpace(lines.Text()), "\r") {
-			return nil, fmt.Errorf("line %d: the line ends are bare carriage returns: save the file with LF or CRLF", number)
-		}
-		text, _, _ := strings.Cut(lines.Text(), "#")
-		fields := strings.Fields(text)
-		if len(fields) == 0 {
-			continue
-		}
-		h, err := parseHost(fields)
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", number, err)
-		}
-		for _, key := range []string{h.Name, h.port(0)} {
-			if earlier := seen[key]; earlier > 0 {
-				return nil, fmt.Errorf("line %d: %s is already on line %d", number, key, earlier)
-			}
-			seen[key] = number
-		}
-		if len(hosts) == MaxHosts {
-			return nil, fmt.Errorf("line %d: a network has at most %d machines", number, MaxHosts)
-		}
-		hosts = append(hosts, h)
-	}
-	return hosts, lines.Err()
-}
-
-func parseHost(fields []string) (Host, error) {
-	h := Host{Name: fields[0], Address: fields[0], Port: DefaultPort}
-	if len(fields) > 3 || !hostName.MatchString(h.Name) {
-		return h, fmt.Errorf("%q: use NAME [ADDRESS[:PORT] [ROLE,...]], with letters, digits, dots and hyphens in the name", strings.Join(fields, " "))
-	}
-	if len(fields) > 1 {
-		h.Address = fields[1]
-		if address, port, err := net.SplitHostPort(fields[1]); err == nil {
-			number, err := strconv.ParseUint(port, 10, 16)
-			if err != nil || number == 0 {
-				return h, fmt.Errorf("port %q: use 1 to 65535", port)
-			}
-			h.Address, h.Port = address, int(number)
-		}
-		if net.ParseIP(h.Address) == nil && !hostName.MatchString(h.Address) {
-			return h, fmt.Errorf("%q is neither a host name nor an IP address", h.Address)
-		}
-	}
-	if len(fields) > 2 {
-		for role := range strings.SplitSeq(fields[2], ",") {
-			if !slices.Contains(Roles, message.Role(role)) {
-				return h, fmt.Errorf("unknown role %q: use %v", role, Roles)
-			}
-			h.Roles = append(h.Roles, message.Role(role))
-		}
-	}
-	return h, nil
-}
-
-func (h Host) port(offset int) string {
-	return net.JoinHostPort(h.Address, strconv.Itoa(h.Port+offset))
-}
-
-func (h Host) takes(role message.Role) bool {
-	return len(h.Roles) == 0 || slices.Contains(h.Roles, role)
-}
-
-// Placement says which machine runs each process, and on which port. Like
-// Layout the first placement is computed, not listed. Only changes to it are.
+// Placement says which machine runs each process, and on which port. The field's first placement is computed,
+// like Layout, so that no share lists the whole network. The control center's is listed, as are all changes.
 type Placement struct {
 	Layout
 	// hosts has the machines that may take each role. It is empty if one
 	// machine runs everything.
 	hosts   map[message.Role][]Host
+	first   firstPlacement
 	changes *changes
 }
 
 func hostsByRole(hosts []Host) map[message.Role][]Host {
 	byRole := map[message.Role][]Host{}
-	for _, role := range Roles {
+	for _, role := range countedRoles {
 		for _, h := range hosts {
 			if h.takes(role) {
 				byRole[role] = append(byRole[role], h)
@@ -135,7 +41,7 @@ func hostsByRole(hosts []Host) map[message.Role][]Host {
 // someHostsByRole is hostsByRole for a list that leaves machines out.
 func someHostsByRole(hosts []Host, counts map[message.Role]int) (map[message.Role][]Host, error) {
 	byRole := map[message.Role][]Host{}
-	for _, role := range Roles {
+	for _, role := range countedRoles {
 		if counts[role] < 1 || counts[role] > MaxHosts {
 			return nil, fmt.Errorf("%d machines may run %s", counts[role], role)
 		}
@@ -159,7 +65,7 @@ func (l Layout) checkRoles(hosts map[message.Role][]Host) error {
 		message.Storage: ", to keep each primary apart from its candidate backups",
 		message.Control: ", to keep each shard's replicas apart",
 	}
-	for _, role := range Roles {
+	for _, role := range countedRoles {
 		if have, need := len(hosts[role]), max(1, needed[role]); have < need {
 			return fmt.Errorf("%d machines may run %s; it takes at least %d%s", have, role, need, why[role])
 		}
@@ -185,16 +91,21 @@ func (p Placement) origin() Placement {
 	return p
 }
 
-// firstPlace returns a process's first machine, and its rank among those of its role there.
+// firstPlace returns a process's first machine, and its port there, counted from the first of its role's.
 func (p Placement) firstPlace(who message.Addr) (Host, int) {
+	if listed := p.first.Center[who.Role]; listed != nil {
+		return p.first.host(listed[who.Index].Machine), listed[who.Index].Offset
+	}
 	hosts, i, n := p.hosts[who.Role], who.Index, p.Count(who.Role)
 	switch who.Role {
 	case message.Storage:
-		// Dealt in turn, any three neighbours are on three machines.
-		return hosts[i%len(hosts)], i / len(hosts)
+		if p.first.StorageByShard {
+			return hosts[storageMachine(p.Plan, len(hosts), i)], 0
+		}
+		return hosts[i%len(hosts)], 0
 	case message.Control:
 		// Each set of replicas gets its own part of the list.
-		i = i%p.Plan.Replicas*p.Plan.Shards() + i/p.Plan.Replicas
+		i, n = i%p.Plan.Replicas*p.Plan.Shards()+i/p.Plan.Replicas, p.Plan.Shards()*p.Plan.Replicas
 	case message.Sensors:
 		// In runs, like radios, so that sensors share their radio's machine.
 		i, n = p.Served(who).First, p.Plan.Subregions()

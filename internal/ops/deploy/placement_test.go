@@ -32,7 +32,9 @@ func TestCopiesNeverShareAMachineNorProcessesAPort(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				checkPlacement(t, d.Placement)
+				checkPlacement(t, d.Placement) // as 0.6.0 made it
+				config.Standby, config.Gateways = true, 4
+				checkPlacement(t, initialised(t, config, machines(n)).Placement)
 			}
 		}
 	}
@@ -41,7 +43,7 @@ func TestCopiesNeverShareAMachineNorProcessesAPort(t *testing.T) {
 func checkPlacement(t *testing.T, p Placement) {
 	t.Helper()
 	taken := map[string]message.Addr{}
-	for _, role := range []message.Role{message.Storage, message.Control, message.Radio} {
+	for _, role := range []message.Role{message.Storage, message.Control, message.Gateway, message.Radio} {
 		for i := range p.Count(role) {
 			who := message.Addr{Role: role, Index: i}
 			if role != message.Storage { // which only dials
@@ -58,10 +60,10 @@ func checkPlacement(t *testing.T, p Placement) {
 			case message.Storage:
 				apart = p.Plan.Backups(i)
 			case message.Control:
-				for replica := i - i%p.Plan.Replicas; replica < i; replica++ {
-					apart = append(apart, replica)
+				if !p.Plan.IsStandby(i) { // which goes beside a replica rather than to a storage machine that has none
+					apart = slices.DeleteFunc(slices.Clone(p.Plan.ReplicasOf(p.Plan.Serves(i))), func(replica int) bool { return replica == i })
 				}
-			default:
+			case message.Radio:
 				if p.HostOf(who) != p.HostOf(message.Addr{Role: message.Sensors, Index: i}) {
 					t.Fatalf("%v is away from its sensors", who)
 				}
@@ -79,14 +81,19 @@ func TestBadHostsAreRefusedWithTheCause(t *testing.T) {
 	for text, want := range map[string]string{
 		"a\nb": "at least 3, to keep each primary apart",
 		"a a control,radio,sensors\nb b storage\nc c storage\nd d storage": "at least 2, to keep each shard's replicas apart",
-		"a\nb\n\na 10.0.0.1":     "line 4: a is already on line 1",
-		"\ufeffa\r\nb\r\na\r\n":  "line 3: a is already on line 1",
-		"a x:7000\nb x:7001\nc":  "a and b share an address",
-		"a\nb\nc c:65535":        "do not fit",
-		"a a:0":                  `line 1: port "0"`,
-		"../a":                   "line 1: \"../a\": use NAME",
-		"# the east\ra\rb\r":     "carriage returns",
-		"a a disk # the old one": `unknown role "disk"`,
+		"a\nb\n\na 10.0.0.1":                       "line 4: a is already on line 1",
+		"\ufeffa\r\nb\r\na\r\n":                    "line 3: a is already on line 1",
+		"a x:7000\nb x:7001\nc":                    "a and b share an address",
+		"a\nb\nc c:65535":                          "do not fit",
+		"a a:0":                                    `line 1: port "0"`,
+		"../a":                                     "line 1: \"../a\": use NAME",
+		"# the east\ra\rb\r":                       "carriage returns",
+		"a a control site=north\nb b control":      "a has a site and b has none",
+		"a a site=":                                "in a site's name",
+		"a a site=north control":                   "[ROLE,...]] [site=NAME]",
+		"a a storage,standby":                      "cannot run beside storage",
+		"a site=north\nb site=North\nc site=north": "all replicas of shard 0 would be at the site north",
+		"a a disk # the old one":                   `unknown role "disk"`,
 	} {
 		hosts, err := ParseHosts(strings.NewReader(text))
 		if err == nil {

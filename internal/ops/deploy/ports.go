@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"fmt"
 
 	"example.com/levee/internal/proto/message"
@@ -16,10 +17,14 @@ func (p Placement) Ports() int { return p.supervisorOffset() + 1 }
 func (p Placement) supervisorOffset() int { return p.portsBefore("") }
 
 // portsBefore counts the ports reserved on every machine ahead of a role's.
-// Control processes come first, with one for the API and their links. Those of storage
+// The control center's processes come first, with one for the API and their links. Those of storage
 // nodes are unused, and keep the supervisor's where existing networks have it.
 func (p Placement) portsBefore(role message.Role) (ports int) {
-	for _, r := range []message.Role{message.Control, message.Radio, message.Storage} {
+	if InCenter(role) {
+		return 0
+	}
+	ports = cmp.Or(p.first.centerPorts(), divideUp(p.origin().Count(message.Control), len(p.hosts[message.Control])))
+	for _, r := range []message.Role{message.Radio, message.Storage} {
 		if r == role {
 			break
 		}
@@ -28,8 +33,8 @@ func (p Placement) portsBefore(role message.Role) (ports int) {
 	return ports
 }
 
-// freeOffset returns a port for a process that moves to a machine. Only control
-// processes get the API's. Storage nodes and sensors need none.
+// freeOffset returns a port for a process that moves to a machine. Only those of
+// the control center get the API's. Storage nodes and sensors need none.
 func (p Placement) freeOffset(host string, role message.Role) (offset int) {
 	if !HasPort(role) {
 		return 0
@@ -53,7 +58,7 @@ func (p Placement) portClash() (who, other message.Addr, found bool) {
 		offset int
 	}
 	holders := map[port]message.Addr{}
-	for _, role := range []message.Role{message.Control, message.Radio} {
+	for _, role := range []message.Role{message.Control, message.Gateway, message.Radio} {
 		for i := range p.Count(role) {
 			who := message.Addr{Role: role, Index: i}
 			h, offset := p.locate(who)
@@ -99,7 +104,7 @@ func checkPorts(hosts []Host, counts map[string]int) error {
 }
 
 // HasPort reports whether processes of a role have a port. The others only dial.
-func HasPort(role message.Role) bool { return role == message.Control || role == message.Radio }
+func HasPort(role message.Role) bool { return InCenter(role) || role == message.Radio }
 
 // SupervisorAddress returns where a machine takes the calls of `levee hosts apply`.
 func (p Placement) SupervisorAddress(h Host) string { return h.port(p.supervisorOffset()) }

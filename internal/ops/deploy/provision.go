@@ -39,7 +39,7 @@ type Keys struct {
 
 	Authority *keys.Authority `json:"authority,omitempty"`
 	Access    *Access         `json:"access,omitempty"`
-	// API is a control process's certificate among several machines.
+	// API is a control process's or gateway's certificate among several machines.
 	API *transport.Identity `json:"api,omitempty"`
 }
 
@@ -70,11 +70,8 @@ func (d *Directory) Operator() (o Operator, err error) {
 // Create plans a new network in a directory that holds none, and makes the
 // Authority's keys. WriteShares then makes each machine's.
 func Create(path string, n Network, dep Options) (*Directory, error) {
-	d, err := dep.manifest(n).at(path)
+	d, err := dep.place(path, n)
 	if err != nil {
-		return nil, err
-	}
-	if err := checkPorts(dep.Hosts, d.PortCounts(dep.Hosts)); err != nil {
 		return nil, err
 	}
 	if err := n.Check(d.Layout); err != nil {
@@ -107,7 +104,7 @@ func Create(path string, n Network, dep Options) (*Directory, error) {
 		return nil, err
 	}
 	if len(dep.Hosts) > 0 {
-		info := d.BlankInfo().Under(d.Plan, d.ControlURLs())
+		info := d.BlankInfo().Under(d.Plan, d.ControlURLs(), d.GatewayURLs())
 		info.Access = o.Access
 		err = files.WriteJSON(d.File(InfoFile), info)
 	} else {
@@ -179,7 +176,7 @@ func (d *Directory) ReadKeys(who message.Addr) (k Keys, err error) {
 	case named != who:
 		return k, fmt.Errorf("%s holds the keys of %s", path, named)
 	case who.Role == message.Storage && (k.Storage == nil || k.Public == nil),
-		who.Role == message.Control && (k.Authority == nil || k.Access == nil):
+		InCenter(who.Role) && (k.Authority == nil || k.Access == nil):
 		return k, fmt.Errorf("%s is damaged: a key is missing", path)
 	}
 	return k, nil

@@ -22,9 +22,16 @@ func (m Move) String() string { return fmt.Sprintf("%s from %s to %s", m.Who, m.
 // and that even out their storage and control processes. It gives nothing to a
 // machine that does not answer, and takes nothing from one that is still wanted.
 func (p Placement) replan(wanted []Host, answers func(host string) bool) (moves []Move, _ error) {
-	// Storage moves last: a node is up only once its radio runs, and only a control process can tell that
-	// it is.
+	// Storage moves last: a node is up only once its radio runs, and only a control process can tell that it is.
 	for _, role := range []message.Role{message.Radio, message.Sensors, message.Control, message.Storage} {
+		if role == message.Control {
+			ofCenter, err := p.replanCenter(wanted, answers)
+			if err != nil {
+				return nil, err
+			}
+			moves = append(moves, ofCenter...)
+			continue
+		}
 		s := p.newSeating(role, wanted, answers)
 		if role == message.Sensors {
 			s.followRadios(moves)
@@ -32,11 +39,11 @@ func (p Placement) replan(wanted []Host, answers func(host string) bool) (moves 
 		if !s.fill() && (role != message.Storage || !s.reseat()) {
 			return nil, fmt.Errorf("too few of the machines that may run %s answer, to keep its copies apart", role)
 		}
-		for role != message.Radio && role != message.Sensors && s.even() { // to move those costs readings
+		for role == message.Storage && s.even() { // to move the others costs readings
 			continue
 		}
 		for i, h := range s.seats {
-			if who := (message.Addr{Role: role, Index: i}); p.Has(who) && s.hosts[h].Name != p.HostOf(who) {
+			if who := (message.Addr{Role: role, Index: i}); s.hosts[h].Name != p.HostOf(who) {
 				moves = append(moves, Move{who, p.HostOf(who), s.hosts[h].Name})
 			}
 		}
@@ -44,7 +51,22 @@ func (p Placement) replan(wanted []Host, answers func(host string) bool) (moves 
 	return moves, nil
 }
 
-// apartFrom returns the processes that must not share a machine with this one.
+// replanCenter is replan for replicas, standbys and gateways.
+func (p Placement) replanCenter(wanted []Host, answers func(host string) bool) (moves []Move, _ error) {
+	c := p.presentCenter(wanted, answers)
+	if err := c.fill(); err != nil {
+		return nil, err
+	}
+	c.improve()
+	for _, who := range p.Center() {
+		if to := c.seats[who].Name; to != p.HostOf(who) {
+			moves = append(moves, Move{who, p.HostOf(who), to})
+		}
+	}
+	return moves, c.check()
+}
+
+// apartFrom returns the processes that have copies of this one's data, and so must not share its machine. For a standby they are the replicas.
 func (l Layout) apartFrom(who message.Addr) (indexes []int) {
 	switch who.Role {
 	case message.Storage:
@@ -55,7 +77,7 @@ func (l Layout) apartFrom(who message.Addr) (indexes []int) {
 	return slices.DeleteFunc(indexes, func(i int) bool { return i == who.Index })
 }
 
-// seating is one role's processes while they are given machines.
+// seating is the radio, sensors or storage processes while they are given machines.
 type seating struct {
 	Placement
 	role message.Role
@@ -78,7 +100,7 @@ func (p Placement) newSeating(role message.Role, wanted []Host, answers func(str
 	}
 	for i := range s.seats {
 		who := message.Addr{Role: role, Index: i}
-		if h, stays := places[p.HostOf(who)]; stays && p.Has(who) {
+		if h, stays := places[p.HostOf(who)]; stays {
 			s.put(i, h)
 		}
 	}
@@ -134,7 +156,7 @@ func (s *seating) followRadios(moves []Move) {
 // five machines that answer are always enough, since a node has four neighbours.
 func (s *seating) fill() bool {
 	for i := range s.seats {
-		if s.seats[i] != unseated || !s.Has(message.Addr{Role: s.role, Index: i}) {
+		if s.seats[i] != unseated {
 			continue
 		}
 		h := s.emptiest(i, math.MaxInt)

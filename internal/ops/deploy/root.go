@@ -66,7 +66,7 @@ func (d *Directory) OpenRoot() (r *Root, err error) {
 		err = r.learnFromControls()
 	}
 	if _, unread := ReadInfo(d.Path); err == nil && unread != nil && d.Spread() {
-		info := d.BlankInfo().Under(r.Plan, r.ControlURLs()) // no supervisor writes it again
+		info := d.BlankInfo().Under(r.Plan, r.ControlURLs(), r.GatewayURLs()) // no supervisor writes it again
 		info.Access = r.issuer.operator.Access
 		err = files.WriteJSON(d.File(InfoFile), info)
 	}
@@ -241,8 +241,10 @@ func (r *Root) rotations(names ...string) (all []revision.Rotate) {
 // CheckRekey reports why a process cannot be rekeyed.
 func (r *Root) CheckRekey(who message.Addr) error {
 	switch {
-	case who.Role != message.Storage && who.Role != message.Control:
-		return fmt.Errorf("cannot rekey a %q: use storage or control; a sensor is locked out with 'levee sensors revoke'", who.Role)
+	case who.Role != message.Storage && !InCenter(who.Role):
+		return fmt.Errorf("cannot rekey a %q: use storage, control or gateway; a sensor is locked out with 'levee sensors revoke'", who.Role)
+	case r.Count(who.Role) == 0:
+		return errors.New("the network has no gateways, since each control process has one built in")
 	case who.Index < 0 || who.Index >= r.Count(who.Role):
 		return fmt.Errorf("there is no %s: the network has 0-%d", who, r.Count(who.Role)-1)
 	case who.Role == message.Storage && r.State().Rekeys(who.Process()) >= keys.MaxGeneration:
@@ -259,7 +261,7 @@ func (r *Root) Rekey(action *api.Action, who message.Addr) (folder string, err e
 	}
 	next := r.State().Rekeys(who.Process()) + 1
 	change := revision.NewRekey(r.issuer.root, who.Process(), next)
-	if who.Role == message.Control { // its machine had both tokens
+	if InCenter(who.Role) { // its machine had both tokens
 		change.Rotate = r.rotations(revision.OperatorToken, revision.ViewerToken)
 	}
 	if r.Spread() && !r.Removed(r.HostOf(who)) {
@@ -305,8 +307,10 @@ func (r *Root) updateAccess() error {
 	}
 	// operator.json goes last, so that a crash before it has all this done again.
 	err := updateInfo(r.Path, access)
-	for i := 0; r.Spread() && i < r.Count(message.Control); i++ {
-		err = errors.Join(err, r.updateShare(message.Addr{Role: message.Control, Index: i}, access))
+	for _, who := range r.Center() {
+		if r.Spread() {
+			err = errors.Join(err, r.updateShare(who, access))
+		}
 	}
 	o.Access = access
 	if err != nil {
@@ -317,10 +321,9 @@ func (r *Root) updateAccess() error {
 
 // generations returns Access.Generations.
 func (r *Root) generations() (byPlace []int) {
-	byIndex := r.State().GenerationsOf(string(message.Control))
-	for place, c := range r.Plan.ActiveControls() {
-		if c < len(byIndex) && byIndex[c] > 0 {
-			byPlace = append(append(byPlace, make([]int, place-len(byPlace))...), byIndex[c])
+	for place, who := range r.Center() {
+		if generation := r.State().Generation(who.Process()); generation > 0 {
+			byPlace = append(append(byPlace, make([]int, place-len(byPlace))...), generation)
 		}
 	}
 	return byPlace

@@ -140,12 +140,12 @@ type shareWriter struct {
 
 func (d *Directory) newShareWriter(field FieldReader) (w shareWriter, err error) {
 	w = shareWriter{Directory: d, places: map[string]Host{}}
+	for _, h := range d.manifest.Hosts {
+		h.Places = map[message.Role]int{}
+		w.places[h.Name] = h
+	}
 	for role, hosts := range d.hosts {
 		for place, h := range hosts {
-			if _, seen := w.places[h.Name]; !seen {
-				h.Places = map[message.Role]int{}
-				w.places[h.Name] = h
-			}
 			w.places[h.Name].Places[role] = place
 		}
 	}
@@ -209,8 +209,8 @@ func (w shareWriter) withoutKeys(host string) (u Update, err error) {
 // share, the shares would grow with the square of their number.
 func (w shareWriter) knownTo(host string) (known []Host) {
 	names := []string{host}
-	for _, i := range w.Plan.ActiveControls() { // for cluster.json, and for links
-		names = append(names, w.HostOf(message.Addr{Role: message.Control, Index: i}))
+	for _, who := range w.Center() { // for cluster.json, and for links
+		names = append(names, w.HostOf(who))
 	}
 	for _, who := range w.processes[host] {
 		for _, called := range w.calledBy(who) {
@@ -230,7 +230,7 @@ func (w shareWriter) knownTo(host string) (known []Host) {
 func (w shareWriter) calledBy(who message.Addr) (called []message.Addr) {
 	add := func(role message.Role, index int) { called = append(called, message.Addr{Role: role, Index: index}) }
 	switch who.Role {
-	case message.Control:
+	case message.Control, message.Gateway:
 		for i := range w.Count(message.Radio) { // for the console's map
 			add(message.Radio, i)
 		}

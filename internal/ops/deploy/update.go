@@ -60,7 +60,7 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 		err = files.RewriteChecked(d.File(machineFile), u.Machine)
 	}
 	// Only a control machine's scenario has the webhook's URL.
-	losesControl := d.HasControlFolder() && !slices.ContainsFunc(u.Keys, func(k Keys) bool { return k.Authority != nil })
+	losesControl := d.HasControlFolder() && !slices.ContainsFunc(u.Keys, Keys.ofControl)
 	if text, _ := os.ReadFile(d.File(ScenarioFile)); (rekeyed != nil || losesControl) && !bytes.Equal(text, u.Scenario) {
 		err = errors.Join(err, files.Write(d.File(ScenarioFile), u.Scenario))
 	}
@@ -82,6 +82,12 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 		return nil, err
 	}
 	return rekeyed, d.writeManifest(u.Manifest)
+}
+
+// ofControl reports whether the keys are a control process's.
+func (k Keys) ofControl() bool {
+	who, err := k.Identity.Names()
+	return err == nil && who.Role == message.Control
 }
 
 // replaces reports whether the keys are of a later generation, for another address, or for a roster that has grown.

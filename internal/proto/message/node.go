@@ -33,6 +33,9 @@ func StorageAddr(index int) Addr { return Addr{Role: Storage, Index: index} }
 // ControlAddr names a control process.
 func ControlAddr(index int) Addr { return Addr{Role: Control, Index: index} }
 
+// GatewayAddr names a gateway.
+func GatewayAddr(index int) Addr { return Addr{Role: Gateway, Index: index} }
+
 // Controls names some control processes.
 func Controls(indexes []int) (all []Addr) {
 	for _, index := range indexes {

@@ -19,6 +19,7 @@ const (
 	Control Role = "control"
 	Radio   Role = "radio"
 	Sensors Role = "sensors"
+	Gateway Role = "gateway"
 )
 
 // Addr names a process.

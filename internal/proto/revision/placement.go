@@ -16,6 +16,7 @@ type Machine struct {
 	Address string   `json:"address"`
 	Port    int      `json:"port"`
 	Roles   []string `json:"roles,omitempty"`
+	Site    string   `json:"site,omitempty"`
 	Removed bool     `json:"removed,omitempty"`
 	// Earlier is where it was before, newest first. It stays there until it hears of the change.
 	Earlier []Endpoint `json:"earlier,omitempty"`

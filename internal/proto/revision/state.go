@@ -220,17 +220,6 @@ func (s *State) Generations() iter.Seq2[Process, int] {
 	return maps.All(all)
 }
 
-// GenerationsOf returns those of one role by index, up to the last that has been rekeyed or moved.
-func (s *State) GenerationsOf(role string) (byIndex []int) {
-	for who, generation := range s.Generations() {
-		if who.Role == role {
-			byIndex = append(byIndex, make([]int, max(0, who.Index+1-len(byIndex)))...)
-			byIndex[who.Index] = generation
-		}
-	}
-	return byIndex
-}
-
 // LaterKeys returns the keys that a storage node has had since its first, oldest first.
 func (s *State) LaterKeys(node int) []ed25519.PublicKey { return s.keys[node] }
 

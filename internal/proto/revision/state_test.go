@@ -38,7 +38,7 @@ func TestNoOlderKeyOrTokenComesBack(t *testing.T) {
 	if got := s.LaterKeys(3); !reflect.DeepEqual(got, []ed25519.PublicKey{first.Rekey.Key, second.Rekey.Key}) {
 		t.Errorf("storage 3 has the keys %x", got)
 	}
-	if got := s.GenerationsOf("storage"); !slices.Equal(got, []int{0, 1, 0, 2}) || len(maps.Collect(s.Generations())) != 3 {
+	if got := maps.Collect(s.Generations()); got[Process{"storage", 1}] != 1 || got[storage3] != 2 || len(got) != 3 {
 		t.Errorf("the generations are %v", got)
 	}
 	if s.IssuedAt(second.Rekey.Key) != 3 || s.IssuedAt(authority.Key()) != 0 {

@@ -38,6 +38,9 @@ type Amendment struct {
 	Growth   *Growth `json:"growth,omitempty"`
 	// Keys has the first key of each storage node that Growth adds.
 	Keys map[int]ed25519.PublicKey `json:"keys,omitempty"`
+	// Standby gives every shard one from now on. Gateways raises their number.
+	Standby  bool `json:"standby,omitempty"`
+	Gateways int  `json:"gateways,omitempty"`
 }
 
 // Growth adds to the roster. It is a stored format.
@@ -129,6 +132,8 @@ func (p *Plan) Amended(a Amendment) (_ *Plan, err error) {
 		return nil, fmt.Errorf("seal_after %v: use %v or more, since this network's segments cover that long, and their length cannot change", a.SealAfter, segment)
 	}
 	c.Numbers = p.numbersFor((len(c.Sensors)+c.ShardSize-1)/c.ShardSize, c.Replicas)
+	c.Standby, c.Gateways = c.Standby || a.Standby, max(c.Gateways, a.Gateways)
+	p.numberStandbys(&c)
 	next, err := NewPlan(c)
 	if err != nil {
 		return nil, err
@@ -166,7 +171,7 @@ func (p *Plan) Grown(g Growth) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.Numbers = nil
+	c.Numbers, c.StandbyNumbers = nil, nil
 	next, err := NewPlan(c)
 	if err == nil {
 		p.grown.Store(next)

@@ -79,13 +79,18 @@ type Config struct {
 	// ShardSize is the subregions of one control shard, Replicas its processes.
 	ShardSize int `json:"shard_size"`
 	Replicas  int `json:"replicas"`
+	// Standby gives each shard a dormant control process too.
+	Standby bool `json:"standby,omitempty"`
+	// Gateways is how many there are. With none, each control process has one built in.
+	Gateways int `json:"gateways,omitempty"`
 
 	// Amendments set the rest.
 
 	// Growth is the steps by which Sensors and Spares came to be what they are, oldest first.
 	Growth []Growth `json:"growth,omitempty"`
-	// Numbers has the number of every control process that there has been, by shard and rank.
-	Numbers [][]int `json:"numbers,omitempty"`
+	// Numbers has the number of every replica that there has been, by shard and rank. StandbyNumbers is by shard.
+	Numbers        [][]int `json:"numbers,omitempty"`
+	StandbyNumbers []int   `json:"standby_numbers,omitempty"`
 	// Interval is the periods of a segment, once SealAfter has changed: stored segments keep their length.
 	Interval Period `json:"interval,omitempty"`
 }
@@ -170,6 +175,10 @@ func NewPlan(c Config) (*Plan, error) {
 		return nil, fmt.Errorf("unknown routing %q: use one of %q", c.Routing, Routings)
 	case c.ShardSize < 1 || c.Replicas < 1:
 		return nil, errors.New("a control shard needs at least one subregion and one replica")
+	case c.Standby && c.Replicas < 2:
+		return nil, errors.New("a shard with a standby needs two replicas or more")
+	case c.Gateways < 0 || c.Gateways > MaxGateways:
+		return nil, fmt.Errorf("%d gateways: use 0 to %d", c.Gateways, MaxGateways)
 	}
 	return p, cmp.Or(p.numberSensors(), p.numberControls(), p.draw())
 }

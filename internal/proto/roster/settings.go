@@ -10,7 +10,9 @@ import (
 // nothing that a process has built on, so it takes them up as it runs, by reading them through InForce.
 
 // OnlySettings reports whether the amendment leaves the roster and the control processes as they are.
-func (a *Amendment) OnlySettings() bool { return a.Replicas == 0 && a.Growth == nil }
+func (a *Amendment) OnlySettings() bool {
+	return a.Replicas == 0 && a.Growth == nil && !a.Standby && a.Gateways == 0
+}
 
 // following is where a plan finds its later settings.
 type following struct {

@@ -17,7 +17,7 @@ func (p *Plan) numberControls() error {
 	if p.Numbers == nil {
 		return nil
 	}
-	p.shardOf = make([]int, len(slices.Concat(p.Numbers...)))
+	p.shardOf = make([]int, len(slices.Concat(p.Numbers...))+len(p.StandbyNumbers))
 	for shard, numbers := range p.Numbers {
 		if len(p.Numbers) != p.Shards() || len(numbers) < p.Replicas || slices.Min(numbers) < 0 || slices.Max(numbers) >= len(p.shardOf) {
 			return errors.New("the control processes' numbers do not fit the shards")
@@ -26,7 +26,7 @@ func (p *Plan) numberControls() error {
 			p.shardOf[c] = shard
 		}
 	}
-	return nil
+	return p.findStandbys()
 }
 
 // numbersFor returns Config.Numbers for a plan that follows this one.
@@ -49,7 +49,7 @@ func (p *Plan) Shards() int { return (p.Subregions() + p.ShardSize - 1) / p.Shar
 // ShardOf returns the shard that answers for subregion s.
 func (p *Plan) ShardOf(s int) int { return s / p.ShardSize }
 
-// EverIn returns a shard's control processes by rank, followed by those that have been removed.
+// EverIn returns a shard's replicas by rank, followed by those that have been removed.
 func (p *Plan) EverIn(shard int) []int {
 	if p.Numbers != nil {
 		return slices.Clip(p.Numbers[shard])
@@ -61,10 +61,10 @@ func (p *Plan) EverIn(shard int) []int {
 	return numbers
 }
 
-// ReplicasOf returns a shard's control processes, by rank.
+// ReplicasOf returns a shard's replicas, by rank. Its standby is not one of them.
 func (p *Plan) ReplicasOf(shard int) []int { return p.EverIn(shard)[:p.Replicas:p.Replicas] }
 
-// ActiveControls returns the control processes, shard by shard.
+// ActiveControls returns the replicas, shard by shard.
 func (p *Plan) ActiveControls() (all []int) {
 	for shard := range p.Shards() {
 		all = append(all, p.ReplicasOf(shard)...)
@@ -72,27 +72,40 @@ func (p *Plan) ActiveControls() (all []int) {
 	return all
 }
 
-// Controls returns how many numbers control processes have had. Those of removed ones count: see HasControl.
+// Controls returns how many numbers control processes have had. Those of standbys and of removed ones count: see HasControl.
 func (p *Plan) Controls() int {
 	if p.Numbers != nil {
 		return len(p.shardOf)
+	}
+	if p.Standby {
+		return p.Shards() * (p.Replicas + 1)
 	}
 	return p.Shards() * p.Replicas
 }
 
 // HasControl reports whether there is a control process of that number.
-func (p *Plan) HasControl(c int) bool { return 0 <= c && c < p.Controls() && p.Rank(c) < p.Replicas }
+func (p *Plan) HasControl(c int) bool {
+	return 0 <= c && c < p.Controls() && (p.Rank(c) < p.Replicas || p.IsStandby(c))
+}
 
 // Serves returns the shard of control process c.
 func (p *Plan) Serves(c int) int {
 	if p.Numbers != nil {
 		return p.shardOf[c]
 	}
+	if replicas := p.Shards() * p.Replicas; p.Standby && c >= replicas {
+		return c - replicas
+	}
 	return c / p.Replicas
 }
 
-// Rank returns the place of control process c among its shard's replicas.
-func (p *Plan) Rank(c int) int { return slices.Index(p.EverIn(p.Serves(c)), c) }
+// Rank returns the place of control process c among its shard's replicas. A standby comes after them.
+func (p *Plan) Rank(c int) int {
+	if p.IsStandby(c) {
+		return p.Replicas
+	}
+	return slices.Index(p.EverIn(p.Serves(c)), c)
+}
 
 // ConfirmTogether reports whether the disks of two control processes can confirm a revision while storage is out. Only
 // replicas are sure to be on two machines, and at two sites. Where shards have none, any two processes must do.

@@ -55,7 +55,7 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 	launch := Launch{OutputFails: c.outputFails(), Record: c.options.Record, Troubles: m.faults.Troubles()}
 	launch.Upgrading = c.options.Succession != nil && c.options.Succession.Inherited && !c.isPublished()
 	var manner scheduling
-	if m.who.Role != message.Control { // the others work under one lock, and idle threads would only spin
+	if !deploy.InCenter(m.who.Role) { // the others work under one lock, and idle threads would only spin
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
 		manner = scheduling{slack: lightSleeperSlack, patient: m.who.Role == message.Storage}
 	}
@@ -67,27 +67,28 @@ func (c *Cluster) launchOnce(ctx context.Context, m *member) (err error) {
 			launch.Observer = new(keys.Authority)
 			*launch.Observer, err = c.Directory().Authority()
 		}
-	case message.Control:
+	case message.Control, message.Gateway:
 		info, sc := c.Info(), c.scenario
 		if launch.Sharing = c.sharing(); launch.Sharing > 0 {
 			manner.slack = lightSleeperSlack
 		}
 		launch.Between = sc.Deployment.Sites.Between
 		if c.options.Host != "" { // it may have moved here, with the webhook's secret
-			c.api.assign(m.who.Index, c.listensAt(m.who))
+			c.api.assign(m.who, c.listensAt(m.who))
 			if sc, err = ReadScenario(c.Directory()); err != nil {
 				return err
 			}
 		} else if err := c.openPortsOnDisk(m.who); err != nil {
 			return err
 		}
-		launch.Controls, launch.CA, launch.API = c.controlURLs(), info.CA, c.certificate()
+		launch.Controls, launch.Gateways = c.controlURLs(), c.gatewayURLs()
+		launch.CA, launch.API = info.CA, c.certificate()
 		if launch.APIUnread, launch.OwnAPI = c.options.CertificateUnread, c.api.own; c.api.own != nil {
 			launch.CA = c.api.own.CA
 		}
 		launch.Webhook, launch.WebhookOrder, launch.Muted = cmp.Or(c.options.Webhook, sc.Deployment.Webhook), c.webhookOrder, c.muted
 		var listener *os.File
-		if listener, err = c.api.take(m.who.Index); err == nil {
+		if listener, err = c.api.take(m.who); err == nil {
 			cmd.ExtraFiles = []*os.File{listener}
 			defer func() { _ = listener.Close() }()
 		}
@@ -112,7 +113,7 @@ func (c *Cluster) openPortsOnDisk(who message.Addr) error {
 	if err != nil {
 		return err
 	}
-	return c.api.openUpTo(d.AsKnownTo(who).Plan.Controls())
+	return c.api.openFor(d.AsKnownTo(who).Layout)
 }
 
 // exited notes a death that the supervisor did not cause. It restarts a

@@ -12,79 +12,103 @@ import (
 
 	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/proto/message"
 )
 
-// apiPorts are the control processes' listeners. The supervisor opens them,
+// apiPorts are the listeners of control processes and gateways. The supervisor opens them,
 // so that every URL is known before any process starts, and stays the same.
 type apiPorts struct {
 	// own is the certificate from the network's CA that the processes of a single machine share, if they use TLS.
 	own *transport.Identity
 
 	mu        sync.Mutex
-	addresses map[int]string
-	unused    map[int]net.Listener
+	addresses map[message.Addr]string
+	unused    map[message.Addr]net.Listener
 
-	// On one machine, control i listens on host, at port first+i if it can. urls is by number, and each begins with base.
+	// On one machine, each listens on host, at its usualAddress if it can. urls is by role and number, and each begins with base.
 	host, base string
 	first      int
-	urls       []string
+	urls       map[message.Role][]string
 	// killed is set if the last supervisor did not stop in order. Its processes may still have the ports that they had.
 	killed bool
 }
 
-// openUpTo gives so many control processes of one machine their URLs.
-func (a *apiPorts) openUpTo(controls int) error {
+// openFor gives the control processes and gateways of one machine their URLs.
+func (a *apiPorts) openFor(l deploy.Layout) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for i := len(a.urls); i < controls; i++ {
-		// A port that the user did not name gives way to any free one.
-		if a.addresses[i] == "" && (a.first == 0 || a.open(i, net.JoinHostPort(a.host, strconv.Itoa(a.first+i)), a.killed) != nil) {
-			if err := a.open(i, net.JoinHostPort(a.host, "0"), false); err != nil {
-				return err
+	for _, role := range []message.Role{message.Control, message.Gateway} {
+		for i := len(a.urls[role]); i < l.Count(role); i++ {
+			who := message.Addr{Role: role, Index: i}
+			// A port that the user did not name gives way to any free one.
+			if a.addresses[who] == "" && (a.first == 0 || a.open(who, a.usualAddress(who), a.killed) != nil) {
+				if err := a.open(who, net.JoinHostPort(a.host, "0"), false); err != nil {
+					return err
+				}
 			}
+			_, port, _ := net.SplitHostPort(a.addresses[who])
+			a.urls[role] = append(a.urls[role], a.base+port)
 		}
-		_, port, _ := net.SplitHostPort(a.addresses[i])
-		a.urls = append(a.urls, a.base+port)
 	}
 	a.killed = false
 	return nil
 }
 
-func (a *apiPorts) listURLs() []string {
+// usualAddress counts up from the first port for control processes, and down for gateways, so that growth moves neither.
+func (a *apiPorts) usualAddress(who message.Addr) string {
+	port := a.first + who.Index
+	if who.Role == message.Gateway {
+		port = a.first - 1 - who.Index
+	}
+	return net.JoinHostPort(a.host, strconv.Itoa(port))
+}
+
+func (a *apiPorts) listURLs(role message.Role) []string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return slices.Clip(a.urls)
+	return slices.Clip(a.urls[role])
+}
+
+// addressesOf returns those of a role's processes, by number.
+func (a *apiPorts) addressesOf(role message.Role) map[int]string {
+	byNumber := map[int]string{}
+	for who, address := range a.addresses {
+		if who.Role == role {
+			byNumber[who.Index] = address
+		}
+	}
+	return byNumber
 }
 
 // open waits for a port that is taken only if a dying process may have it.
-func (a *apiPorts) open(control int, address string, dying bool) error {
+func (a *apiPorts) open(who message.Addr, address string, dying bool) error {
 	listener, err := net.Listen("tcp", address)
 	if err != nil && dying {
 		listener, err = listenOnceFree(address)
 	}
 	if err == nil {
-		a.addresses[control], a.unused[control] = listener.Addr().String(), listener
+		a.addresses[who], a.unused[who] = listener.Addr().String(), listener
 	}
 	return err
 }
 
-func (a *apiPorts) assign(control int, address string) {
+func (a *apiPorts) assign(who message.Addr, address string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.addresses[control] = address
+	a.addresses[who] = address
 }
 
 // take gives up a listener, so that the port closes when its process dies.
-func (a *apiPorts) take(control int) (*os.File, error) {
+func (a *apiPorts) take(who message.Addr) (*os.File, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.unused[control] == nil {
-		if err := a.open(control, a.addresses[control], true); err != nil {
+	if a.unused[who] == nil {
+		if err := a.open(who, a.addresses[who], true); err != nil {
 			return nil, err
 		}
 	}
-	listener := a.unused[control]
-	delete(a.unused, control)
+	listener := a.unused[who]
+	delete(a.unused, who)
 	file, err := listener.(*net.TCPListener).File()
 	return file, errors.Join(err, listener.Close())
 }
@@ -96,7 +120,7 @@ func (a *apiPorts) close() {
 }
 
 func (c *Cluster) openAPI() error {
-	c.api = &apiPorts{killed: c.killed, addresses: map[int]string{}, unused: map[int]net.Listener{}}
+	c.api = &apiPorts{killed: c.killed, addresses: map[message.Addr]string{}, urls: map[message.Role][]string{}, unused: map[message.Addr]net.Listener{}}
 	c.inherit()
 	if c.options.Host == "" {
 		return c.openLocalAPI()
@@ -128,14 +152,14 @@ func (c *Cluster) openLocalAPI() error {
 		}
 		c.api.own = &id
 	}
-	if c.options.Listen != "" && c.api.addresses[0] == "" {
-		if err := c.api.open(0, listen, c.killed); err != nil {
+	if c.options.Listen != "" && c.api.addresses[message.ControlAddr(0)] == "" {
+		if err := c.api.open(message.ControlAddr(0), listen, c.killed); err != nil {
 			return fmt.Errorf("%w; choose another address with --listen", err)
 		}
 	}
 	c.api.first, _ = strconv.Atoi(port)
 	c.api.host, c.api.base = host, scheme+"://"+net.JoinHostPort(name, "")
-	return c.api.openUpTo(c.Plan().Controls())
+	return c.api.openFor(c.Directory().Layout)
 }
 
 // ownNames lists what clients may call this machine.

@@ -5,6 +5,10 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 )
 
 func TestAProcessListensOnceADyingOneHasLetGoOfItsPort(t *testing.T) {
@@ -21,11 +25,12 @@ func TestAProcessListensOnceADyingOneHasLetGoOfItsPort(t *testing.T) {
 }
 
 func TestAControlProcessKeepsThePortThatItsDyingPredecessorHas(t *testing.T) {
+	first, one := message.ControlAddr(0), deploy.Layout{Plan: &roster.Plan{Config: roster.Config{Sensors: []int{1, 1}, ShardSize: 2, Replicas: 1}}}
 	for name, open := range map[string]func(*apiPorts, string) error{
-		"on one machine": func(a *apiPorts, _ string) error { return a.openUpTo(1) },
+		"on one machine": func(a *apiPorts, _ string) error { return a.openFor(one) },
 		"among several": func(a *apiPorts, address string) error {
-			a.assign(0, address)
-			file, err := a.take(0)
+			a.assign(first, address)
+			file, err := a.take(first)
 			return errors.Join(err, file.Close())
 		},
 	} {
@@ -34,9 +39,9 @@ func TestAControlProcessKeepsThePortThatItsDyingPredecessorHas(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.AfterFunc(4*portPause, func() { _ = dying.Close() })
-		a := &apiPorts{addresses: map[int]string{}, unused: map[int]net.Listener{}, host: "127.0.0.1", first: dying.Addr().(*net.TCPAddr).Port, killed: true}
-		if err := open(a, dying.Addr().String()); err != nil || a.addresses[0] != dying.Addr().String() {
-			t.Errorf("%s: it has %q, not %v: %v", name, a.addresses[0], dying.Addr(), err)
+		a := &apiPorts{addresses: map[message.Addr]string{}, urls: map[message.Role][]string{}, unused: map[message.Addr]net.Listener{}, host: "127.0.0.1", first: dying.Addr().(*net.TCPAddr).Port, killed: true}
+		if err := open(a, dying.Addr().String()); err != nil || a.addresses[first] != dying.Addr().String() {
+			t.Errorf("%s: it has %q, not %v: %v", name, a.addresses[first], dying.Addr(), err)
 		}
 		a.close()
 	}

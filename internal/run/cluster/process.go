@@ -49,10 +49,10 @@ type Launch struct {
 	// Sharing is as in daemon.ControlOptions.
 	Sharing int `json:",omitempty"`
 
-	// Controls has every control process's URL. A control process finds its
+	// Controls has every control process's URL, and Gateways every gateway's. Each finds its
 	// listener at apiDescriptor.
-	Controls []string `json:",omitempty"`
-	CA       string   `json:",omitempty"`
+	Controls, Gateways []string `json:",omitempty"`
+	CA                 string   `json:",omitempty"`
 	// API is the owner's certificate, unless that is APIUnread. OwnAPI is the network's, on a single machine.
 	API, OwnAPI  *transport.Identity   `json:",omitempty"`
 	APIUnread    bool                  `json:",omitempty"`

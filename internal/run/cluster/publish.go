@@ -15,7 +15,7 @@ import (
 
 // Info returns what cluster.json says.
 func (c *Cluster) Info() deploy.Info {
-	info := c.info.Under(c.Plan(), c.controlURLs())
+	info := c.info.Under(c.Plan(), c.controlURLs(), c.gatewayURLs())
 	if c.api != nil && c.api.own != nil {
 		info.CA = c.ownersCertificates() + c.api.own.CA
 	}
@@ -38,7 +38,15 @@ func (c *Cluster) controlURLs() []string {
 	if c.options.Host != "" {
 		return c.Directory().ControlURLs()
 	}
-	return c.api.listURLs()
+	return c.api.listURLs(message.Control)
+}
+
+// gatewayURLs returns every gateway's, by number.
+func (c *Cluster) gatewayURLs() []string {
+	if c.options.Host != "" {
+		return c.Directory().GatewayURLs()
+	}
+	return c.api.listURLs(message.Gateway)
 }
 
 // readAccess returns the tokens as they are on disk now, since a rotation rewrites them.
@@ -47,7 +55,7 @@ func (c *Cluster) readAccess() *deploy.Access {
 		return &o.Access
 	}
 	for _, m := range c.members() {
-		if m.who.Role == message.Control {
+		if deploy.InCenter(m.who.Role) {
 			if k, err := c.Directory().ReadKeys(m.who); err == nil {
 				return k.Access
 			}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/net/transport"
-	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/ops/deploy"
 )
 
 // trustLead is how long cluster.json names a certificate before it is shown, for clients that follow that file.
@@ -21,7 +21,7 @@ func (c *Cluster) RenewCertificate(id transport.Identity) {
 	_ = c.publish() // or keepPublished does, once the disk has room
 	time.Sleep(trustLead)
 	for _, m := range c.members() {
-		if m.who.Role == message.Control {
+		if deploy.InCenter(m.who.Role) {
 			m.inform(order{Certificate: &id})
 		}
 	}

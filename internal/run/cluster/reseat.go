@@ -30,7 +30,7 @@ func (c *Cluster) obeyPlacement(u deploy.Update, rekeyed []message.Addr) error {
 	before := c.Directory()
 	wasRemoved, d := before.Removed(host), before.After(u)
 	if host == "" {
-		if err := c.api.openUpTo(d.Plan.Controls()); err != nil {
+		if err := c.api.openFor(d.Layout); err != nil {
 			return err
 		}
 	}

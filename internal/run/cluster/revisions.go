@@ -13,14 +13,14 @@ import (
 // saveAgainEvery is how soon revisions reach a disk that was full.
 const saveAgainEvery = 2 * time.Second
 
-// openRevisions gives a storage or control process the revisions on its disk, and those that came with
+// openRevisions gives a storage node, control process or gateway the revisions on its disk, and those that came with
 // its keys, and the plan that they make.
 func (p *Process) openRevisions() (err error) {
 	var authority ed25519.PublicKey
 	switch p.Self.Role {
 	case message.Storage:
 		authority = p.Keys.Public.Authority
-	case message.Control:
+	case message.Control, message.Gateway:
 		authority = p.Keys.Authority.Key()
 	default:
 		return nil
@@ -75,4 +75,12 @@ func (p *Process) Controls() []string {
 		return p.ControlURLs()
 	}
 	return p.Launch.Controls
+}
+
+// Gateways returns each gateway's URL, as it is now.
+func (p *Process) Gateways() []string {
+	if p.Spread() {
+		return p.GatewayURLs()
+	}
+	return p.Launch.Gateways
 }

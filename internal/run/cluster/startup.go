@@ -91,7 +91,7 @@ func (c *Cluster) startingMembers(firstReady map[int]time.Time) (starting []*mem
 		switch ready, failed := m.state(); {
 		case !ready && !failed:
 			starting = append(starting, m)
-		case ready && m.who.Role == message.Control && firstReady[c.shardOf(m)].IsZero():
+		case ready && c.isReplica(m) && firstReady[c.shardOf(m)].IsZero():
 			firstReady[c.shardOf(m)] = time.Now()
 		}
 	}
@@ -102,6 +102,10 @@ func (m *member) state() (ready, failed bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.child.running() && reached(m.child.ready), m.failure != nil
+}
+
+func (c *Cluster) isReplica(m *member) bool {
+	return c.Directory().ListedRole(m.who) == message.Control
 }
 
 func (c *Cluster) shardOf(control *member) int { return c.Directory().Plan.Serves(control.who.Index) }
@@ -119,7 +123,7 @@ func (c *Cluster) mustAwait(m *member, began time.Time, firstReady map[int]time.
 // ConsoleURL returns the address of a control process of this machine, a ready one if there is any.
 func (c *Cluster) ConsoleURL() (url string) {
 	for _, m := range c.members() {
-		if m.who.Role != message.Control {
+		if !c.isReplica(m) {
 			continue
 		}
 		url = c.controlURLs()[m.who.Index]

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"os"
 	"os/signal"
 	"strings"
@@ -31,8 +30,8 @@ type handover struct {
 	// Held, if not 0, is an open descriptor of the very file that Fallback is a copy of. Unlike the copy,
 	// that has its capabilities, and is on a file system from which programs may run.
 	Held int `json:",omitempty"`
-	// API has the addresses of a single machine's control processes.
-	API map[int]string `json:",omitempty"`
+	// API has the addresses of a single machine's control processes, and Gateways those of its gateways.
+	API, Gateways map[int]string `json:",omitempty"`
 	// Webhook is the one that the first program was given. It is taken out of the command line and the environment,
 	// where 0.5.0 would take it for a new order.
 	Webhook string `json:",omitempty"`
@@ -92,7 +91,7 @@ func (s *Succession) FallBack(cause error) bool {
 	if s.inherited.Fallback == "" {
 		return false
 	}
-	s.next = &successor{s.inherited.Fallback, handover{Failure: cause.Error(), API: s.inherited.API}}
+	s.next = &successor{s.inherited.Fallback, handover{Failure: cause.Error(), API: s.inherited.API, Gateways: s.inherited.Gateways}}
 	if s.last != nil {
 		s.next.path = s.last.Name()
 	}
@@ -117,7 +116,7 @@ func (s *Succession) Pass(ctx context.Context) error {
 	}
 	s.next.Webhook = s.inherited.Webhook
 	err := s.next.exec()
-	return (&successor{runningProgram, handover{Failure: err.Error(), API: s.next.API, Webhook: s.next.Webhook}}).exec()
+	return (&successor{runningProgram, handover{Failure: err.Error(), API: s.next.API, Gateways: s.next.Gateways, Webhook: s.next.Webhook}}).exec()
 }
 
 func (s *successor) exec() error {
@@ -140,7 +139,12 @@ func withoutWebhook(args []string) (rest []string) {
 // inherit needs the directory's lock.
 func (c *Cluster) inherit() {
 	if s := c.options.Succession; s != nil {
-		maps.Copy(c.api.addresses, s.inherited.API)
+		for number, address := range s.inherited.API {
+			c.api.addresses[message.ControlAddr(number)] = address
+		}
+		for number, address := range s.inherited.Gateways {
+			c.api.addresses[message.GatewayAddr(number)] = address
+		}
 		s.taking.Lock()
 		go func() {
 			defer s.taking.Unlock()
@@ -162,8 +166,8 @@ func (c *Cluster) handOver() {
 			c.notify("%s", s.next.Failure)
 		}
 	}
-	if s.next.API = s.inherited.API; c.api != nil {
-		s.next.API = c.api.addresses
+	if s.next.API, s.next.Gateways = s.inherited.API, s.inherited.Gateways; c.api != nil {
+		s.next.API, s.next.Gateways = c.api.addressesOf(message.Control), c.api.addressesOf(message.Gateway)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()

@@ -343,7 +343,7 @@ func (c *Cluster) shutDown() error {
 	err := c.unpublish()
 	c.background.Wait()
 	// Control goes first, so that it raises no alarm about the others.
-	c.eachOf(c.stopMember, message.Control)
+	c.eachOf(c.stopMember, message.Control, message.Gateway)
 	c.eachOf(c.stopMember, message.Storage, message.Radio)
 	c.handOver()
 	c.eachOf(c.stopMember, message.Sensors)

@@ -67,6 +67,7 @@ const (
 var actions = map[Role][]Action{
 	Storage:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal, Rekey, Move},
 	Control:   {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Snapshot, Rollback, Corrupt, Cut, Slow, FillDisk, SkewClock, Heal, Rekey, Move},
+	Gateway:   {Kill, Restart, Pause, Resume, Cut, Slow, SkewClock, Heal},
 	Site:      {Kill, Restart, Pause, Resume, Wipe, PowerLoss, Cut, Slow, Degrade, Heal},
 	Radio:     {Kill, Restart, Pause, Resume},
 	Sensors:   {Kill, Restart, Pause, Resume},
@@ -205,13 +206,15 @@ func (f Fault) CheckAmong(plan *roster.Plan, processes int) error {
 	_, lasting := repairs[f.What]
 	count := map[Role]int{
 		Storage: plan.Subregions(), Subregion: plan.Subregions(), Control: plan.Controls(), Radio: processes, Sensors: processes,
-		Sensor: plan.IDs(), Site: plan.Replicas,
+		Sensor: plan.IDs(), Site: plan.Replicas, Gateway: plan.Gateways,
 	}[f.Who.Role]
 	switch {
 	case !known:
 		return errors.New(`a fault needs a target, such as "who: storage 43"`)
 	case !slices.Contains(allowed, f.What):
 		return fmt.Errorf("%q cannot be done to %s: use one of %v", f.What, f.Who, allowed)
+	case f.Who.Role == Gateway && count == 0:
+		return errors.New("the network has no gateways, since each control process has one built in")
 	case f.Who.Index < 0 || count > 0 && f.Who.Last() >= count:
 		return fmt.Errorf("there is no %s %d: the last is %[1]s %[3]d", f.Who.Role, f.Who.Last(), count-1)
 	case f.Who.Role == Control && !plan.HasControl(f.Who.Index):

@@ -102,6 +102,10 @@ type Deployment struct {
 	// ShardSize is the subregions of one control shard, Replicas its processes.
 	ShardSize int `yaml:"shard_size"`
 	Replicas  int `yaml:"replicas"`
+	// Standby gives each shard a dormant control process too, and Gateways is how many of those there are.
+	// Where they are not set, the network's width decides: see Reserves.
+	Standby  *bool `yaml:"standby,omitempty"`
+	Gateways *int  `yaml:"gateways,omitempty"`
 	// SensorsPerProcess is 1 for a process each, or 0 to let them share. A process each lets a sensor
 	// crash alone, as a real one does. It is off because the default network would need over 40,000
 	// processes. Turn it on to strike single sensors of a small one. Neither its gain nor its cost

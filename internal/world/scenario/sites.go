@@ -12,12 +12,15 @@ type Sites struct {
 	Between backhaul.Link `yaml:"between"`
 }
 
-// AtSite returns a site's control processes.
+// AtSite returns a site's replicas and gateways. Gateways are dealt to the sites in turn, and standbys stand apart from them all.
 func AtSite(plan *roster.Plan, site int) (there []message.Addr) {
 	for c := range plan.Controls() {
 		if plan.Rank(c) == site {
 			there = append(there, message.ControlAddr(c))
 		}
+	}
+	for g := site; g < plan.Gateways; g += plan.Replicas {
+		there = append(there, message.GatewayAddr(g))
 	}
 	return there
 }

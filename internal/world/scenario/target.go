@@ -11,12 +11,13 @@ import (
 // Role is a kind of thing that a fault can strike: a kind of process, or one of four more.
 type Role = message.Role
 
-// The roles. The first four are processes.
+// The roles. The first five are processes.
 const (
 	Storage = message.Storage
 	Control = message.Control
 	Radio   = message.Radio
 	Sensors = message.Sensors
+	Gateway = message.Gateway
 	// Cluster is every process at once. It has no index.
 	Cluster Role = "cluster"
 	// Site is one control process of every shard: see Sites.
@@ -45,7 +46,7 @@ func ParseTarget(text string) (Target, error) {
 	first, last, isRun := strings.Cut(number, "-")
 	index, err := strconv.Atoi(strings.TrimSpace(first))
 	if _, known := actions[Role(role)]; !known || Role(role) == Cluster || err != nil {
-		return Target{}, fmt.Errorf("%q is not a target: use storage, control, site, radio, sensors, sensor or subregion with a number, or cluster", text)
+		return Target{}, fmt.Errorf("%q is not a target: use storage, control, gateway, site, radio, sensors, sensor or subregion with a number, or cluster", text)
 	}
 	t := Target{Role: Role(role), Index: index}
 	if !isRun {
