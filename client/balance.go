@@ -34,10 +34,10 @@ func (c *Client) noteLoad(s *server, h http.Header) {
 	}
 }
 
-// balanced is order for a query. While the replicas are busy, it begins with the one that has the fewest of this
+// balanced is forReading for a query. While the replicas are busy, it begins with the one that has the fewest of this
 // client's requests. Ties go the same way each time, so a client that asks one thing at a time keeps to one replica.
 func (c *Client) balanced(subregions []int) []*server {
-	servers, now := c.order(subregions), time.Now().UnixNano()
+	servers, now := c.forReading(subregions), time.Now().UnixNano()
 	if now >= c.sharesUntil.Load() {
 		return servers
 	}

@@ -97,6 +97,13 @@ func (c *Client) Status(ctx context.Context, subregions ...int) (*api.Status, er
 	return get[api.Status](ctx, c, "/v1/status", subregions, about(subregions))
 }
 
+// StatusByDistrict is Status in its short form, which sums up each district and lists only what needs attention.
+func (c *Client) StatusByDistrict(ctx context.Context, subregions ...int) (*api.Status, error) {
+	params := about(subregions)
+	params.Set("by", api.ByDistrict)
+	return get[api.Status](ctx, c, "/v1/status", subregions, params)
+}
+
 // Alarms returns the alarms, open or closed, that touch the subregions.
 func (c *Client) Alarms(ctx context.Context, subregions ...int) (*api.Alarms, error) {
 	return get[api.Alarms](ctx, c, "/v1/alarms", subregions, about(subregions))
@@ -138,7 +145,7 @@ func about(subregions api.Subregions) url.Values {
 }
 
 func get[T any](ctx context.Context, c *Client, path string, subregions []int, params url.Values) (*T, error) {
-	reply, err := c.do(ctx, c.order(subregions), c.patience, http.MethodGet, path+"?"+params.Encode(), nil)
+	reply, err := c.do(ctx, c.forReading(subregions), c.patience, http.MethodGet, path+"?"+params.Encode(), nil)
 	if err == nil && reply.Header.Get(api.DegradedHeader) != "" {
 		c.degraded.Add(1)
 	}

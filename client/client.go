@@ -22,11 +22,15 @@ import (
 type Config struct {
 	// Servers are base URLs, such as "http://127.0.0.1:7070", tried in order.
 	Servers []string `json:"control"`
-	Token   string   `json:"token"`
+	// Standbys has one for each shard, which is asked once that shard's Servers have failed. Gateways take the
+	// reads that reach over more than two shards. A Config from ReadConfig uses neither if its Servers are changed.
+	Standbys []string `json:"standbys,omitempty"`
+	Gateways []string `json:"gateways,omitempty"`
+	Token    string   `json:"token"`
 	// CA is the PEM certificate that the servers' certificates must chain to.
 	// If empty, the system's roots are used.
 	CA string `json:"ca,omitempty"`
-	// Generations, if set, says how often each server has been rekeyed. Its earlier certificates are refused.
+	// Generations, if set, says how often each of the Servers, Standbys and Gateways has been rekeyed. Its earlier certificates are refused.
 	Generations []int `json:"generations,omitempty"`
 	// Era is set in a network that has been restored. The one that it was restored from then refuses the client.
 	Era int `json:"era,omitempty"`
@@ -99,7 +103,7 @@ func ReadConfig(dir string) (Config, error) {
 	if c.Era == 0 {
 		c.Era = keptEra(dir)
 	}
-	c.source = source{dir, c.Token, c.CA, slices.Clone(c.Servers), c.Replicas}
+	c.source = source{dir, c.Token, c.CA, c.all(), len(c.Servers), c.Replicas}
 	return c, nil
 }
 
@@ -117,6 +121,10 @@ func New(config Config) (*Client, error) {
 	if len(config.Servers) == 0 {
 		return nil, errors.New("no control process is named")
 	}
+	ownServers := slices.Equal(config.Servers, config.source.servers[:config.source.controls])
+	if config.source.dir != "" && !ownServers {
+		config.Standbys, config.Gateways = nil, nil
+	}
 	// A token that was read from a file often has its line end.
 	if config.Token = strings.TrimSpace(config.Token); strings.ContainsFunc(config.Token, unicode.IsControl) {
 		return nil, errors.New("the token has a line end or another control character in it")
@@ -133,7 +141,7 @@ func New(config Config) (*Client, error) {
 	if err := c.useServers(config); err != nil {
 		return nil, err
 	}
-	if slices.Equal(config.Servers, config.source.servers) {
+	if slices.Equal(config.all(), config.source.servers) {
 		c.credentials.resized = c.useServers
 	}
 	return c, nil
@@ -141,8 +149,8 @@ func New(config Config) (*Client, error) {
 
 // fleet is the servers, and which subregions each answers for.
 type fleet struct {
-	servers             []*server
-	shardSize, replicas int
+	servers, standbys, gateways []*server
+	shardSize, replicas         int
 	// home is the shard that takes requests about no subregion in particular.
 	home int
 }
@@ -153,11 +161,19 @@ func (c *Client) useServers(config Config) error {
 		f.shardSize, f.replicas = config.ShardSize, config.Replicas
 		f.home = rand.IntN(len(config.Servers) / config.Replicas)
 	}
-	for i, base := range config.Servers {
+	for i, base := range config.all() {
 		if u, err := url.Parse(base); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return fmt.Errorf("server %q: use a URL such as http://127.0.0.1:7070", base)
 		}
-		f.servers = append(f.servers, &server{base: strings.TrimSuffix(base, "/"), shard: i / f.replicas})
+		s := &server{base: strings.TrimSuffix(base, "/")}
+		switch {
+		case i < len(config.Servers):
+			s.shard, f.servers = i/f.replicas, append(f.servers, s)
+		case len(f.standbys) < len(config.Standbys):
+			s.shard, f.standbys = len(f.standbys), append(f.standbys, s)
+		default:
+			s.shard, f.gateways = noShard, append(f.gateways, s)
+		}
 	}
 	c.fleet.Store(f)
 	return nil

@@ -27,8 +27,9 @@ const rereadEvery = 250 * time.Millisecond
 // source is the cluster.json that a Config was read from, and the token, CA and servers that it had.
 type source struct {
 	dir, token, ca string
-	servers        []string
-	replicas       int
+	// servers has them all, of which the first are so many replicas of shards.
+	servers            []string
+	controls, replicas int
 }
 
 // credentials is what a client shows the servers, and what it requires of them. Both change in a rekey.
@@ -105,7 +106,7 @@ func pinnedName(ca string, refusal error) string {
 func newCredentials(config Config, trust *tls.Config) *credentials {
 	c := &credentials{source: config.source, rotates: config.Token == config.source.token, renews: config.CA == config.source.ca,
 		noProxy: config.NoProxy, mostCalls: cmp.Or(max(0, config.MaxConnections), mostCalls), ca: config.CA, tls: trust, began: time.Now()}
-	c.current.Store(c.newAccess(config.Token, seatsOf(config.Servers, config)))
+	c.current.Store(c.newAccess(config.Token, seatsOf(config.all(), config)))
 	return c
 }
 
@@ -116,9 +117,9 @@ func seatsOf(first []string, now Config) map[string]seat {
 		}
 		return ""
 	}
-	seats := map[string]seat{}
+	seats, servers := map[string]seat{}, now.all()
 	for i, server := range first {
-		s := seat{address: addressOf(now.Servers[i])}
+		s := seat{address: addressOf(servers[i])}
 		if i < len(now.Generations) {
 			s.oldest = now.Generations[i]
 		}
@@ -173,14 +174,14 @@ func (c *credentials) reread(refused bool) {
 	if c.rotates && refused {
 		token = config.Token
 	}
-	if len(config.Servers) == len(c.source.servers) && config.Replicas == c.source.replicas {
+	if len(config.all()) == len(c.source.servers) && len(config.Servers) == c.source.controls && config.Replicas == c.source.replicas {
 		maps.Copy(seats, seatsOf(c.source.servers, config))
 	} else if c.resized != nil && len(config.Servers) > 0 {
 		// Their seats must be known first.
-		maps.Copy(seats, seatsOf(config.Servers, config))
+		maps.Copy(seats, seatsOf(config.all(), config))
 		defer func() {
 			if c.resized(config) == nil {
-				c.source.servers, c.source.replicas = config.Servers, config.Replicas
+				c.source.servers, c.source.controls, c.source.replicas = config.all(), len(config.Servers), config.Replicas
 			}
 		}()
 	}

@@ -63,7 +63,7 @@ func (c *Client) shunned(s *server) bool {
 }
 
 // order returns the servers to try for a request about the subregions: the
-// replicas of one shard, then two of the next, which can answer for the rest.
+// replicas of one shard or else its standby, then two of the next, which can answer for the rest.
 // The others follow, for when none of those answers at all.
 func (c *Client) order(subregions []int) []*server {
 	f := c.fleet.Load()
@@ -94,6 +94,9 @@ func (c *Client) order(subregions []int) []*server {
 		default:
 			well = append(well, s)
 		}
+	}
+	if len(own) == 0 {
+		own = c.standbyIfAwake(f, shard)
 	}
 	return slices.Concat(own, busy, well, shunned, silent, far)
 }

@@ -27,7 +27,7 @@ func (f *follower) watchOverdue(ctx context.Context, s *server, leave func()) *o
 	o := &overdue{client: f.client, from: f.leftUnlabelled.Add(longestQuiet)}
 	o.timer = time.AfterFunc(math.MaxInt64, func() {
 		for labels := o.labels.Load(); ctx.Err() == nil && o.labels.Load() == labels; {
-			others := slices.DeleteFunc(f.client.order(f.subregions), func(other *server) bool { return other == s || other.shard != s.shard })
+			others := slices.DeleteFunc(f.client.forReading(f.subregions), func(other *server) bool { return other == s || other.shard != s.shard })
 			if len(others) == 0 {
 				return
 			}

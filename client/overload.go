@@ -93,10 +93,10 @@ func (s *server) onlyBusy() bool {
 	return since(&s.servedAt) < recheckEvery
 }
 
-// soleShard returns the shard that has all the subregions, or -1.
+// soleShard returns the shard that has all the subregions, or noShard.
 func (f *fleet) soleShard(subregions []int) int {
 	if len(subregions) == 0 || slices.Min(subregions)/f.shardSize != slices.Max(subregions)/f.shardSize {
-		return -1
+		return noShard
 	}
 	return subregions[0] / f.shardSize
 }

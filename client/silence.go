@@ -86,7 +86,7 @@ func (r *race) noteLaggards() {
 // If it has been round in vain before, it waits to know of all, so that a distant one gets its turn.
 func (f *follower) awaitOther(ctx context.Context, degraded *server, keepShard, all bool) bool {
 	for pause := time.Millisecond; ; pause = min(2*pause, scoutPoll) {
-		others := f.client.order(f.subregions)
+		others := f.client.forReading(f.subregions)
 		others = slices.DeleteFunc(others[:min(len(others), f.client.fleet.Load().near())], func(s *server) bool {
 			return s == degraded || keepShard && s.shard != degraded.shard
 		})

@@ -207,7 +207,7 @@ func (f *follower) run(ctx context.Context) {
 	for {
 		pause, answered, labelled := retryPause, false, false
 		var kept *server // only its replicas are left to try in this round
-		for i, s := range f.client.order(f.subregions) {
+		for i, s := range f.client.forReading(f.subregions) {
 			if kept != nil && s.shard != kept.shard || kept == nil && answered && i >= f.client.fleet.Load().near() {
 				continue
 			}

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"slices"
+)
+
+// noShard is the shard of a gateway.
+const noShard = -1
+
+// all returns every server that the client may call, in the order of Generations.
+func (c Config) all() []string { return slices.Concat(c.Servers, c.Standbys, c.Gateways) }
+
+// isWide reports whether some subregions lie in more than two shards side by side. None stand for all.
+func (f *fleet) isWide(subregions []int) bool {
+	return len(subregions) == 0 || slices.Max(subregions)/f.shardSize-slices.Min(subregions)/f.shardSize > 1
+}
+
+// forReading is order for a request that reads. A wide one goes to the gateways first, since a control process would only pass it on to them.
+// A client keeps to one gateway while that is well, so that its requests share their rounds of the shards.
+func (c *Client) forReading(subregions []int) []*server {
+	f := c.fleet.Load()
+	if len(f.gateways) == 0 || !f.isWide(subregions) {
+		return c.order(subregions)
+	}
+	first := c.favourite
+	if c.spread {
+		first = int(c.turn.Add(1) % uint64(len(f.gateways)))
+	}
+	var well, shunned, silent []*server
+	for i := range f.gateways {
+		switch s := f.gateways[(first+i)%len(f.gateways)]; {
+		case !c.shunned(s):
+			well = append(well, s)
+		case s.silent():
+			silent = append(silent, s)
+		default:
+			shunned = append(shunned, s)
+		}
+	}
+	return slices.Concat(well, shunned, c.order(subregions), silent)
+}
+
+// standbyIfAwake returns a shard's standby, unless it has refused and not been found ready since. It is for a
+// shard whose replicas have all failed, so that a sleeping standby gets no checks.
+func (c *Client) standbyIfAwake(f *fleet, shard int) []*server {
+	if shard >= len(f.standbys) || c.shunned(f.standbys[shard]) {
+		return nil
+	}
+	return f.standbys[shard : shard+1]
+}
