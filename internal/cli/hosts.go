@@ -131,6 +131,7 @@ reads. It needs the directory that has operator.json, and must reach every machi
 One whose roles are only storage or sensors may be behind NAT: it is called through a
 control machine, whose last port it must be able to reach.
 It moves processes off machines that are no longer listed, and onto emptier ones.
+Where FILE names sites, it parts replicas that share one, and refuses a list that cannot.
 
 For a new machine it first only writes the share. Start that, and give the command again.
 It is safe to interrupt and to repeat.
@@ -142,6 +143,7 @@ Exit status: 0 done, 3 a listed machine does not answer yet or a subregion is no
 	dirFlag(cmd, &change.Dir)
 	cmd.Flags().BoolVar(&change.Force, "force", false, "move a process whose store cannot be copied, even if that may hold the only copy of some readings or kept answers")
 	cmd.Flags().BoolVar(&change.IgnoreDown, "ignore-down", false, "go on while a subregion that was up is not up again; this loses no reading")
+	cmd.Flags().BoolVar(&change.Anew, "anew", false, "place the storage nodes by shard, as 'levee init' would; this may copy every store")
 	note := noteFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if change.Wanted, err = readHosts(args[0]); err != nil {

@@ -41,6 +41,9 @@ type HostChange struct {
 	// reading. It is off because a new machine that cannot serve then goes unnoticed. Turn it on once the change is known
 	// not to be the cause, or is the cure. See journal/bugs/x-move-to-a-machine-that-cannot-serve.md.
 	IgnoreDown bool
+	// Anew places the storage nodes as `levee init` would. One slow machine then delays one shard's answers and not all. It is off
+	// because it may copy every store. Turn it on once for a network that 0.6.0 placed, and after much growth or many repairs. See journal/placement.md.
+	Anew bool
 	// Patience and ArrivePatience, if not 0, replace servePatience and arrivePatience.
 	Patience, ArrivePatience time.Duration
 	// Action makes an entry for the operator log.
@@ -105,7 +108,11 @@ func (c *HostChange) Apply(ctx context.Context) error {
 	if len(c.restarted) > 0 {
 		c.serving.judgeAt = time.Now().Add(cutShows)
 	}
-	moves, err := w.replan(c.Wanted, c.answers)
+	replan := w.replan
+	if c.Anew {
+		replan = w.replanAnew
+	}
+	moves, err := replan(c.Wanted, c.answers)
 	if err != nil {
 		return errors.Join(err, c.silence())
 	}
@@ -119,7 +126,7 @@ func (c *HostChange) Apply(ctx context.Context) error {
 			return err
 		}
 		var round []Move
-		round, moves = w.nextRound(moves)
+		round, moves = w.nextRound(moves, c.answering(machinesFor(message.Storage, c.Wanted)))
 		if w, err = c.move(ctx, w, round, moves); err != nil {
 			return fmt.Errorf("%w\nNothing is lost. To go on, give the same command again", err)
 		}

@@ -147,6 +147,7 @@ func (c *HostChange) copyStores(ctx context.Context, w shareWriter, round []Move
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(leastRound)
 	for _, m := range round {
 		restored := w.restoredStore(m.Who)
 		if m.Who.Role == message.Radio || !c.answers(m.From) && restored == "" {
@@ -174,6 +175,9 @@ func (c *HostChange) copyStores(ctx context.Context, w shareWriter, round []Move
 }
 
 func (c *HostChange) signMoves(r *Root, round []Move) error {
+	if len(round) > leastRound && round[0].Who.Role == message.Storage {
+		return c.signTogether(r, round)
+	}
 	for _, m := range round {
 		to, err := r.Host(m.To)
 		if err != nil {
@@ -195,6 +199,24 @@ func (c *HostChange) signMoves(r *Root, round []Move) error {
 			c.Report("Revision %d: move %s, at %s.", action.Revision, m, to.port(offset))
 		}
 	}
+	return nil
+}
+
+// signTogether makes one revision of a large round of storage nodes, since every node keeps every revision for good.
+func (c *HostChange) signTogether(r *Root, round []Move) error {
+	var seats revision.Placement
+	for _, m := range round {
+		to, err := r.Host(m.To)
+		if err != nil {
+			return err
+		}
+		seats = seats.With(*revision.NewMove(r.State(), m.Who.Process(), m.To, r.changes.line(to, false), 0).Place)
+	}
+	action := c.Action(api.VerbMove, fmt.Sprintf("%d storage nodes, among %d to %d", len(round), slices.Min(storageAmong(movers(round))), slices.Max(storageAmong(movers(round)))))
+	if err := r.Revise(action, revision.Change{Place: &seats}); err != nil {
+		return err
+	}
+	c.Report("Revision %d: move %s.", action.Revision, action.Subject)
 	return nil
 }
 
