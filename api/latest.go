@@ -21,9 +21,11 @@ type LatestQuery struct {
 	ByPlace bool
 	// CountGaps leaves Gaps and Pending empty. In a wide outage they are most of the reply.
 	CountGaps bool
+	// Coordinates adds lat and lon to each entry that has a km, in the text that the server writes. Places have theirs in any case.
+	Coordinates bool
 }
 
-// LatestParameters are those that /v1/latest takes, beside format.
+// LatestParameters are those that /v1/latest takes, beside format and coordinates.
 var LatestParameters = []string{"kind", "top", "by", "subregions", "sensors", "km", "last", "from", "to", "gaps", "require"}
 
 // Values returns the query as URL parameters.
@@ -40,6 +42,9 @@ func (q LatestQuery) Values() url.Values {
 	}
 	if q.CountGaps {
 		v.Set("gaps", "count")
+	}
+	if q.Coordinates {
+		v.Set("coordinates", "true")
 	}
 	return v
 }

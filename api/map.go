@@ -113,8 +113,11 @@ func (m *Map) At(subregion int, km float64) (p Point, found bool) {
 
 // KMOf returns the length of levee that the subregions first to last cover.
 func (m *Map) KMOf(first, last int) KMRange {
-	return KMRange{From: roundKM(float64(first) * m.Length / 1000), To: roundKM(float64(last+1) * m.Length / 1000)}
+	return KMRange{From: float64(first) * m.Length / 1000, To: float64(last+1) * m.Length / 1000}.Rounded()
 }
+
+// Rounded returns the range to the millimetre.
+func (r KMRange) Rounded() KMRange { return KMRange{roundKM(r.From), roundKM(r.To)} }
 
 // roundKM rounds to the millimetre, which hides the error of floating point.
 func roundKM(km float64) float64 { return math.Round(km*1e6) / 1e6 }

@@ -30,7 +30,8 @@ paths:
         - name: format
           in: query
           description: Without it the answer is JSON, unless `Accept` prefers Arrow's media type.
-          schema: {type: string, enum: [json, csv, arrow]}
+          schema: {type: string, enum: [json, csv, arrow, geojson]}
+        - &coordinates {name: coordinates, in: query, description: "Add `lat` and `lon` to each entry that has a `km` on the map.", schema: {type: boolean, enum: [true]}}
         - {name: keepable, in: query, description: "The answer, in JSON, is then a KeepableAnswer, which a note can keep. It may have 500,000 entries at most.", schema: {type: boolean, enum: [true]}}
       responses:
         "200": {$ref: "#/components/responses/Answer"}
@@ -181,7 +182,8 @@ paths:
         - $ref: "#/components/parameters/to"
         - {name: gaps, in: query, description: "`count` leaves `gaps` and `pending` empty.", schema: {type: string, enum: [all, count], default: all}}
         - $ref: "#/components/parameters/require"
-        - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
+        - {name: format, in: query, schema: {type: string, enum: [json, csv, geojson], default: json}}
+        - *coordinates
       responses:
         "200": {$ref: "#/components/responses/Latest"}
         "409": {$ref: "#/components/responses/Latest"}
@@ -804,6 +806,7 @@ components:
       content:
         application/json: {schema: {$ref: "#/components/schemas/Answer"}}
         text/csv: {schema: {type: string, description: "One table, whose last record is `end`."}}
+        application/geo+json: {schema: {$ref: "#/components/schemas/Features"}}
         application/vnd.apache.arrow.stream: {schema: {type: string, format: binary, description: "An Arrow IPC stream of one table, whose last record is `end`."}}
     Overview:
       description: The overview. The status is 409 if it is not complete and `require=complete` was given.
@@ -825,6 +828,7 @@ components:
       content:
         application/json: {schema: {$ref: "#/components/schemas/Latest"}}
         text/csv: {schema: {type: string}}
+        application/geo+json: {schema: {$ref: "#/components/schemas/Features"}}
     Proof:
       description: The proof. The status is 409 if the answer is not complete and `require=complete` was given.
       headers:
@@ -849,6 +853,7 @@ components:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
         application/json: {schema: {$ref: "#/components/schemas/Answer"}}
         text/csv: {schema: {type: string}}
+        application/geo+json: {schema: {$ref: "#/components/schemas/Features"}}
         application/vnd.apache.arrow.stream: {schema: {type: string, format: binary}}
     StrandedOverview:
       description: *stranded
@@ -863,6 +868,7 @@ components:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
         application/json: {schema: {$ref: "#/components/schemas/Latest"}}
         text/csv: {schema: {type: string}}
+        application/geo+json: {schema: {$ref: "#/components/schemas/Features"}}
     StrandedSeries:
       description: *stranded
       headers: *strandedHeaders
@@ -1167,6 +1173,17 @@ components:
       description: Its length by the marker posts of each stretch that has a `km` of its own.
       type: array
       items: {type: object, required: [stretch, from, to], properties: {stretch: {type: string}, from: {type: number}, to: {type: number}}}
+    Features:
+      description: >-
+        A GeoJSON FeatureCollection. Each feature has a `record` and a `label`. The first is the `answer`. Then come each `subregion`,
+        the lengths that are `unavailable` or `silent`, and each `place`, `gap`, `pending`, `reading` or `sensor`.
+      type: object
+      required: [type, label, watermark, features]
+      properties:
+        type: {type: string, enum: [FeatureCollection]}
+        label: {$ref: "#/components/schemas/Label"}
+        watermark: {$ref: "#/components/schemas/Time"}
+        features: {type: array, items: {type: object, required: [type, geometry, properties]}}
     Map:
       description: A GeoJSON FeatureCollection. A subregion that no line covers has no coordinates.
       type: object

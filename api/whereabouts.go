@@ -63,7 +63,7 @@ func (m *Map) Locate(a *Alarm) {
 func (m *Map) Whereabouts(subregions []int, km *KMRange) (w Whereabouts) {
 	// The trouble may be in pieces, so the middle of its km could be a calm place between them.
 	middle := subregions[len(subregions)/2]
-	length := m.KMOf(middle, middle).within(km)
+	length := m.KMOf(middle, middle).Within(km)
 	w.Location = m.location(middle, (length.From+length.To)/2)
 	for _, s := range m.Stretches {
 		if s.Protects == "" && s.KM == nil {
@@ -77,7 +77,7 @@ func (m *Map) Whereabouts(subregions []int, km *KMRange) (w Whereabouts) {
 			w.Protects = append(w.Protects, s.Protects)
 		}
 		if s.KM != nil {
-			length := m.KMOf(held[0], held[len(held)-1]).within(km)
+			length := m.KMOf(held[0], held[len(held)-1]).Within(km)
 			w.StretchKM = append(w.StretchKM, StretchKM{s.Name, m.OwnKM(s, length.From), m.OwnKM(s, length.To)})
 		}
 	}
@@ -97,8 +97,8 @@ func (m *Map) location(subregion int, km float64) *Location {
 	return &Location{Lat: p[1], Lon: p[0], MadeUp: m.MadeUp}
 }
 
-// within returns the part of a length that lies in another. If there is no other, or no such part, it returns the whole.
-func (r KMRange) within(o *KMRange) KMRange {
+// Within returns the part of a length that lies in another. If there is no other, or no such part, it returns the whole.
+func (r KMRange) Within(o *KMRange) KMRange {
 	if o == nil || o.To < r.From || r.To < o.From {
 		return r
 	}

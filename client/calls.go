@@ -47,7 +47,7 @@ func (r *Reply) unmet(a *api.Answer) error {
 
 func notComplete(label api.Label) error { return fmt.Errorf("%w: it is %s", ErrNotComplete, label) }
 
-// Export returns an answer as the server wrote it, in "json", "csv" or "arrow".
+// Export returns an answer as the server wrote it, in "json", "csv", "arrow" or "geojson".
 func (c *Client) Export(ctx context.Context, q api.Query, format string) (*Reply, error) {
 	params := q.Values()
 	if format != "json" {

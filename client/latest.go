@@ -22,7 +22,7 @@ func (c *Client) Latest(ctx context.Context, q api.LatestQuery) (*api.Latest, er
 	return l, reply.unmet(&api.Answer{Label: l.Label})
 }
 
-// ExportLatest returns the same as the server wrote it, in "json" or "csv".
+// ExportLatest returns the same as the server wrote it, in "json", "csv" or "geojson".
 func (c *Client) ExportLatest(ctx context.Context, q api.LatestQuery, format string) (*Reply, error) {
 	params := q.Values()
 	params.Set("format", format)

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// print asks and prints the answer, a long one as it comes.
-func (f *queryFlags) print(cmd *cobra.Command, c *client.Client) error {
+// print asks and prints the answer, a long one as it comes. With a map, it has coordinates.
+func (f *queryFlags) print(cmd *cobra.Command, c *client.Client, m *api.Map) error {
 	rows, err := c.Rows(cmd.Context(), f.query)
 	if err != nil {
 		return err
@@ -25,7 +25,7 @@ func (f *queryFlags) print(cmd *cobra.Command, c *client.Client) error {
 		w := bufio.NewWriter(cmd.OutOrStdout())
 		t := printHead(w, f.query.Kind, rows.Answer, rows.Count)
 		out = textPrinter{w, t, rowAdder(t, f.query.Kind)}
-	} else if out, err = export.BeginLong(f.format, rows.Answer, export.FlushTo(cmd.OutOrStdout())); err != nil {
+	} else if out, err = export.BeginLocated(f.format, rows.Answer, m, export.FlushTo(cmd.OutOrStdout())); err != nil {
 		return err
 	}
 	meter := newMeter(cmd.ErrOrStderr(), float64(rows.Count))

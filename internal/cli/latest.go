@@ -19,6 +19,7 @@ type latestFlags struct {
 	narrow                narrowFlags
 	top, by, gaps, format string
 	json, csv             bool
+	coordinates           bool
 }
 
 func latestCommand() *cobra.Command {
@@ -46,13 +47,14 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 	f.window.add(cmd, "2m")
 	f.narrow.add(cmd)
 	flags.StringVar(&f.gaps, "gaps", "", "list `all` gaps, or only count them (default: count in text, otherwise all)")
-	flags.StringVar(&f.format, "format", "text", "text, json or csv")
+	flags.StringVar(&f.format, "format", "text", "text, json, csv or geojson")
+	coordinatesFlag(cmd, &f.coordinates)
 	flags.BoolVar(&f.json, "json", false, "the same as --format json")
 	flags.BoolVar(&f.csv, "csv", false, "the same as --format csv")
 	cmd.MarkFlagsMutuallyExclusive("format", "json", "csv")
 	completeFlag(cmd, "by", "sensor", "place")
 	completeFlag(cmd, "gaps", "all", "count")
-	completeFlag(cmd, "format", "text", "json", "csv")
+	completeFlag(cmd, "format", "text", "json", "csv", export.GeoJSON)
 	cmd.RunE = withClient(clusterFlags(cmd), f.run)
 	return cmd
 }
@@ -63,10 +65,12 @@ func (f *latestFlags) parse(args []string) error {
 	} else if f.csv {
 		f.format = "csv"
 	}
-	if f.format == "text" {
+	if f.coordinates && f.format == "text" {
+		return errCoordinatesInText
+	} else if f.format == "text" {
 		f.gaps = cmp.Or(f.gaps, "count")
-	} else if export.LatestFormats[f.format] == nil {
-		return fmt.Errorf("--format %s: use text, json or csv", f.format)
+	} else if export.LocatedLatest(f.format, nil) == nil {
+		return fmt.Errorf("--format %s: use text, json, csv or geojson", f.format)
 	}
 	kind := cmp.Or(strings.Join(args, " "), "pressure")
 	if strings.ContainsAny(kind, "<>=") {
@@ -91,6 +95,7 @@ func (f *latestFlags) run(cmd *cobra.Command, _ []string, c *client.Client) (err
 		}
 		return cmp.Or(printLatest(cmd.OutOrStdout(), l), labelStatus(l.Label))
 	}
+	f.query.Coordinates = f.coordinates
 	reply, err := c.ExportLatest(cmd.Context(), f.query, f.format)
 	if err != nil {
 		return err

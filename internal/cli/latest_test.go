@@ -14,7 +14,7 @@ func TestLatestArguments(t *testing.T) {
 	if err := f.parse(nil); err != nil || f.query.Values().Encode() != "by=place&gaps=count&kind=pressure&km=1-2&top=5" {
 		t.Errorf("%v, %v", f.query.Values(), err)
 	}
-	for line, cause := range map[string]string{"pressure>80": "--top N", "heat": "pressure or moisture", "--top -1": "top=-1", "--by km": "sensor or place", "--format arrow": "text, json or csv"} {
+	for line, cause := range map[string]string{"pressure>80": "--top N", "heat": "pressure or moisture", "--top -1": "top=-1", "--by km": "sensor or place", "--format arrow": "text, json, csv or geojson"} {
 		var out, errs strings.Builder
 		if status := Main(strings.Fields("latest "+line), &out, &errs); status != statusUsage || !strings.Contains(errs.String(), cause) {
 			t.Errorf("%s: status %d: %s", line, status, &errs)

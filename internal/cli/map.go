@@ -1,12 +1,46 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 
+	"github.com/spf13/cobra"
+
 	"example.com/levee/api"
+	"example.com/levee/client"
 	"example.com/levee/internal/proto/atlas"
+	"example.com/levee/internal/serve/export"
 )
+
+// coordinatesFlag gives a GIS what it needs of a CSV. It is off because that makes a flood's rows a third longer. See journal/map.md.
+func coordinatesFlag(cmd *cobra.Command, wanted *bool) {
+	cmd.Flags().BoolVar(wanted, "coordinates", false, "add lat and lon to each entry that has a km")
+}
+
+var errCoordinatesInText = errors.New("--coordinates needs a --format other than text, such as csv")
+
+// fetchMap returns the whole map with its stretches, as a server has it.
+func fetchMap(ctx context.Context, c *client.Client) (*api.Map, error) {
+	settings, err := c.Settings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m, err := c.Map(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m.Stretches = settings.Stretches
+	return m, nil
+}
+
+func printLocated(out io.Writer, format string, a *api.Answer, m *api.Map) error {
+	return export.Format(func(buf []byte, a *api.Answer, flush export.Flush) ([]byte, error) {
+		return export.AppendLocated(buf, format, a, m, flush)
+	}).To(out, a)
+}
 
 // mapText gives each line's ends and length, by which an operator can tell that it is the right one, the right way round.
 func mapText(m *api.Map) string {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ type queryFlags struct {
 	gaps             string
 	format, proof    string
 	json, csv, watch bool
+	coordinates      bool
 	every            time.Duration
 }
 
@@ -39,6 +41,7 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 		Example: `  levee query 'pressure > 80' --subregions 40-55 --last 10m
   levee query '20 <= moisture < 35' --from 2027-01-04T10:00:00Z --to 2027-01-04T11:00:00Z --csv
   levee query pressure --last 1h --format arrow > hour.arrows
+  levee query 'pressure > 80' --format geojson > flood.geojson
   levee query 'pressure > 80' --watch
   levee query 'pressure > 80' --subregions 2 --proof answer.json`,
 		ValidArgsFunction: cobra.FixedCompletions([]string{"pressure", "moisture"}, cobra.ShellCompDirectiveNoFileComp),
@@ -50,7 +53,8 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 	f.window.add(cmd, "10m")
 	f.narrow.add(cmd)
 	flags.StringVar(&f.gaps, "gaps", "", "`all` also lists missing readings that are proven out of range")
-	flags.StringVar(&f.format, "format", "text", "text, json, csv or arrow")
+	flags.StringVar(&f.format, "format", "text", "text, json, csv, arrow or geojson")
+	coordinatesFlag(cmd, &f.coordinates)
 	flags.BoolVar(&f.json, "json", false, "the same as --format json")
 	flags.BoolVar(&f.csv, "csv", false, "the same as --format csv")
 	flags.StringVar(&f.proof, "proof", "", "also save the answer, signed and with its evidence, in this `file`")
@@ -58,7 +62,8 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 	flags.DurationVar(&f.every, "every", time.Second, "how often --watch prints a JSON answer, or asks about a window with --from")
 	cmd.MarkFlagsMutuallyExclusive("format", "json", "csv")
 	cmd.MarkFlagsMutuallyExclusive("watch", "proof")
-	completeFlag(cmd, "format", "text", "json", "csv", "arrow")
+	cmd.MarkFlagsMutuallyExclusive("watch", "coordinates")
+	completeFlag(cmd, "format", "text", "json", "csv", "arrow", export.GeoJSON)
 	completeFlag(cmd, "gaps", "all")
 	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) (err error) {
 		f.query.Subregions, err = f.subregions.resolve(cmd.Context(), c)
@@ -68,17 +73,23 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 		if f.watch {
 			return f.follow(cmd, c)
 		}
+		var m *api.Map
+		if f.coordinates || f.format == export.GeoJSON {
+			if m, err = fetchMap(cmd.Context(), c); err != nil {
+				return err
+			}
+		}
 		if f.proof == "" {
-			return f.print(cmd, c)
+			return f.print(cmd, c, m)
 		}
 		a, err := f.prove(cmd.Context(), c)
 		if err != nil {
 			return err
 		}
-		if err := printAnswer(cmd.OutOrStdout(), f.format, f.query.Kind, a); err != nil {
-			return err
+		if m != nil {
+			return cmp.Or(printLocated(cmd.OutOrStdout(), f.format, a, m), labelStatus(a.Label))
 		}
-		return labelStatus(a.Label)
+		return cmp.Or(printAnswer(cmd.OutOrStdout(), f.format, f.query.Kind, a), labelStatus(a.Label))
 	})
 	return cmd
 }
@@ -93,10 +104,12 @@ func (f *queryFlags) parse(args []string) error {
 		f.format = "csv"
 	}
 	switch {
-	case f.format != "text" && export.Formats[f.format] == nil:
-		return fmt.Errorf("--format %s: use text, json, csv or arrow", f.format)
+	case f.format != "text" && export.ContentTypes[f.format] == "":
+		return fmt.Errorf("--format %s: use text, json, csv, arrow or geojson", f.format)
 	case f.watch && f.format != "text" && f.format != "json":
-		return errors.New("--watch prints text or JSON lines, not CSV or Arrow")
+		return errors.New("--watch prints text or JSON lines, not CSV, Arrow or GeoJSON")
+	case f.coordinates && f.format == "text":
+		return errCoordinatesInText
 	case f.every < 100*time.Millisecond:
 		return fmt.Errorf("--every %v: use 100ms or more", f.every)
 	}

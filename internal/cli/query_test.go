@@ -70,14 +70,14 @@ func TestQuerySendsItsFlagsAndPrintsLabelGapsThenRows(t *testing.T) {
 func TestQueryMistakesAreUsageErrors(t *testing.T) {
 	refuse := replying(400, api.Problem{Detail: "there is no subregion 900"})
 	for cause, args := range map[string][]string{
-		"say what to look for":         {},
-		"cannot read the cond":         {"pressure > 80 kPa"},
-		`unknown kind "depth"`:         {"depth > 1"},
-		"positive duration":            {"pressure", "--last", "10"},
-		"but not both":                 {"pressure", "--last", "1m", "--to", "2027-01-04T10:00:00Z"},
-		"runs backwards":               {"pressure", "--subregions", "5-3"},
-		"no subregion 900":             {"pressure", "--subregions", "900"},
-		"use text, json, csv or arrow": {"pressure", "--format", "xml"},
+		"say what to look for":                  {},
+		"cannot read the cond":                  {"pressure > 80 kPa"},
+		`unknown kind "depth"`:                  {"depth > 1"},
+		"positive duration":                     {"pressure", "--last", "10"},
+		"but not both":                          {"pressure", "--last", "1m", "--to", "2027-01-04T10:00:00Z"},
+		"runs backwards":                        {"pressure", "--subregions", "5-3"},
+		"no subregion 900":                      {"pressure", "--subregions", "900"},
+		"use text, json, csv, arrow or geojson": {"pressure", "--format", "xml"},
 	} {
 		if status, stdout, stderr := runAgainst(t, refuse, append([]string{"query"}, args...)...); status != 2 || stdout != "" || !strings.Contains(stderr, cause) {
 			t.Errorf("%q: exit status %d, %s", args, status, stderr)

@@ -46,8 +46,12 @@ func Excerpt(m *api.Map, subregions []int, most int) *api.Map {
 			course := api.Course{Stretch: line.Course.Stretch, First: rest[0], Last: rest[count-1]}
 			all, marks := line.Part(m.KMOf(course.First, course.Last))
 			var points []api.Point
-			for _, i := range thin(all, most*count/len(subregions)) {
-				points, course.KM = append(points, all[i]), append(course.KM, marks[i])
+			if share := most * count / len(subregions); len(all) <= share {
+				points, course.KM = all, marks
+			} else {
+				for _, i := range thin(all, share) {
+					points, course.KM = append(points, all[i]), append(course.KM, marks[i])
+				}
 			}
 			part.Lines = append(part.Lines, api.NewLine(course, points))
 		}

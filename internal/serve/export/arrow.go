@@ -68,6 +68,12 @@ var fields = []arrow.Field{
 	{Name: "detail", Type: arrow.BinaryTypes.String, Nullable: true},
 }
 
+// pointFields follow the others in a located answer.
+var pointFields = []arrow.Field{
+	{Name: "lat", Type: arrow.PrimitiveTypes.Float64, Nullable: true},
+	{Name: "lon", Type: arrow.PrimitiveTypes.Float64, Nullable: true},
+}
+
 // arrowHead has what a shard's parts have counted, for the process that merges them.
 type arrowHead struct {
 	head
@@ -101,7 +107,11 @@ func writeArrow(out *pieces, a *api.Answer) ([]byte, error) {
 // begin starts an answer's stream.
 func (t *table) begin(out *pieces, a *api.Answer) *table {
 	metadata := arrow.NewMetadata([]string{"label", "watermark"}, []string{string(a.Label), a.Watermark.String()})
-	t.schema, t.out, t.err = arrow.NewSchema(fields, &metadata), out, nil
+	columns := fields
+	if out.onMap != nil {
+		columns = slices.Concat(fields, pointFields)
+	}
+	t.schema, t.out, t.err = arrow.NewSchema(columns, &metadata), out, nil
 	t.stream = ipc.NewWriter(out, ipc.WithSchema(t.schema))
 	return t
 }
@@ -276,13 +286,33 @@ func (t *table) writeBatch() {
 		return array.MakeFromData(array.NewData(fields[field].Type, n, buffers, nil, n-bitutil.CountSetBits(present, 0, n), 0))
 	}
 	if n > 0 && t.err == nil {
-		t.err = t.stream.Write(array.NewRecordBatch(t.schema, []arrow.Array{
+		t.err = t.stream.Write(array.NewRecordBatch(t.schema, append([]arrow.Array{
 			categories(t.record[:n], recordNames), categories(t.label[:n], labelNames),
 			column(subregionField, arrow.GetBytes(t.subregion[:n])), column(sensorField, arrow.GetBytes(t.sensor[:n])),
 			column(timeField, arrow.GetBytes(t.time[:n])), column(valueField, arrow.GetBytes(t.value[:n])), column(kmField, arrow.GetBytes(t.km[:n])),
 			column(detailField, arrow.GetBytes(t.ends[:n+1]), t.detail),
-		}, int64(n)))
+		}, t.pointArrays()...), int64(n)))
 	}
 	t.rows, t.detail = 0, t.detail[:0]
 	clear(t.present[:])
+}
+
+// pointArrays returns the batch's pointFields, if the answer is located.
+func (t *table) pointArrays() []arrow.Array {
+	if t.out.onMap == nil {
+		return nil
+	}
+	lat, lon := array.NewFloat64Builder(memory.DefaultAllocator), array.NewFloat64Builder(memory.DefaultAllocator)
+	lat.Reserve(t.rows)
+	lon.Reserve(t.rows)
+	for i := range t.rows {
+		if p, found := t.out.onMap.At(int(t.subregion[i]), t.km[i]); found && bitutil.BitIsSet(t.present[kmField][:], i) {
+			lat.Append(p[1])
+			lon.Append(p[0])
+		} else {
+			lat.AppendNull()
+			lon.AppendNull()
+		}
+	}
+	return []arrow.Array{lat.NewArray(), lon.NewArray()}
 }

@@ -67,13 +67,13 @@ func writeCSV(out *pieces, a *api.Answer) ([]byte, error) {
 	writeCSVHead(out, a)
 	for rows := range slices.Chunk(a.Readings, 64) {
 		if out.pass() {
-			out.buf = appendLines(out.buf, rows, labels)
+			out.buf = out.appendLines(out.buf, rows, labels)
 		}
 	}
 	var words rowWords
 	for run := range out.shared.Runs() {
 		words.setCSV(run.Subregion, labels[run.Subregion])
-		out.addRun(run, &words, func(buf []byte, r api.Reading) []byte { return appendLines(buf, []api.Reading{r}, labels) })
+		out.addRun(run, &words, func(buf []byte, r api.Reading) []byte { return out.appendLines(buf, []api.Reading{r}, labels) })
 	}
 	writeCSVEnd(out, a, len(a.Readings)+out.shared.Len())
 	return out.buf, out.err
@@ -82,22 +82,22 @@ func writeCSV(out *pieces, a *api.Answer) ([]byte, error) {
 func writeCSVHead(out *pieces, a *api.Answer) {
 	w := csv.NewWriter(out)
 	w.UseCRLF = true
-	write := func(r record) {
+	write := func(r record, point []string) {
 		r[colReason] = inert(r[colReason])
-		_ = w.Write(r[:]) // out keeps the error
+		_ = w.Write(append(r[:], point...)) // out keeps the error
 	}
-	labels := partLabels(a)
-	write(header)
-	write(answerRecord(a))
+	labels, nowhere := partLabels(a), out.pointCells(0, nil)
+	write(header, pointColumns[:len(nowhere)])
+	write(answerRecord(a), nowhere)
 	for _, p := range a.Subregions {
-		write(partRecord(p))
+		write(partRecord(p), nowhere)
 	}
 	w.Flush()
 	writeGapLines(out, a.Gaps, labels)
 	for _, p := range a.Pending {
 		r := record{colRecord: "pending", colLabel: string(labels[p.Subregion]), colSubregion: strconv.Itoa(p.Subregion), colSensor: strconv.Itoa(p.Sensor)}
 		r[colTime], r[colBandAbove], r[colBandMax], r[colKM] = p.Time.String(), number(p.Band[0]), number(p.Band[1]), number(p.KM)
-		write(r)
+		write(r, out.pointCells(p.Subregion, p.KM))
 	}
 	w.Flush()
 }
@@ -106,14 +106,14 @@ func writeCSVEnd(out *pieces, a *api.Answer, readings int) {
 	w := csv.NewWriter(out)
 	w.UseCRLF = true
 	end := record{colRecord: "end", colLabel: string(a.Label), colReason: fmt.Sprintf("%d gaps, %d pending, %d readings", len(a.Gaps), len(a.Pending), readings)}
-	_ = w.WriteAll([][]string{end[:]}) // out keeps the error
+	_ = w.WriteAll([][]string{append(end[:], out.pointCells(0, nil)...)}) // out keeps the error
 }
 
 const commas = ",,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,"
 
 // appendLines writes readings. None of their cells needs quotes, and most are
 // empty or as in the line before, so this takes a tenth of the time that a csv.Writer does.
-func appendLines(buf []byte, rows []api.Reading, labels map[int]api.Label) []byte {
+func (o *objects) appendLines(buf []byte, rows []api.Reading, labels map[int]api.Label) []byte {
 	start := make([]byte, 0, 64)
 	for i := range rows {
 		r := &rows[i]
@@ -125,7 +125,7 @@ func appendLines(buf []byte, rows []api.Reading, labels map[int]api.Label) []byt
 		buf = r.Time.Append(append(buf, ','))
 		buf = appendNumber(append(buf, ','), r.Value)
 		buf = appendNumber(append(buf, commas[colValue:colKM]...), r.KM)
-		buf = append(append(buf, commas[colKM:columns-1]...), "\r\n"...)
+		buf = o.endLine(append(buf, commas[colKM:columns-1]...), r.Subregion, &r.KM)
 	}
 	return buf
 }
@@ -181,7 +181,7 @@ func writeGapLines(out *pieces, gaps []api.Gap, labels map[int]api.Label) {
 		buf = strconv.AppendBool(append(buf, commas[colRecovered:colOutOfRange]...), g.OutOfRange)
 		buf = append(append(buf, ','), cell(g.Reason)...)
 		buf = appendCell(append(buf, commas[colReason:colKM]...), g.KM)
-		out.buf = append(append(buf, commas[colKM:columns-1]...), "\r\n"...)
+		out.buf = out.endLine(append(buf, commas[colKM:columns-1]...), g.Subregion, g.KM)
 	}
 }
 

@@ -27,7 +27,9 @@ type Format func(buf []byte, a *api.Answer, flush Flush) ([]byte, error)
 var Formats = map[string]Format{"json": JSON, "csv": CSV, "arrow": Arrow}
 
 // ContentTypes has the media type of each Format.
-var ContentTypes = map[string]string{"json": "application/json", "csv": "text/csv; charset=utf-8", "arrow": "application/vnd.apache.arrow.stream"}
+var ContentTypes = map[string]string{
+	"json": "application/json", "csv": "text/csv; charset=utf-8", "arrow": "application/vnd.apache.arrow.stream", GeoJSON: "application/geo+json",
+}
 
 // A SharingFormat is a Format for an answer whose rows are a.Readings and then those of a list.
 type SharingFormat struct {

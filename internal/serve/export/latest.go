@@ -12,15 +12,28 @@ import (
 	"example.com/levee/api"
 )
 
-// LatestFormats are like Formats, for the newest readings.
-var LatestFormats = map[string]func(buf []byte, l *api.Latest, flush Flush) ([]byte, error){"json": latestJSON, "csv": latestCSV}
+// A LatestFormat is like a Format, for the newest readings.
+type LatestFormat func(buf []byte, l *api.Latest, flush Flush) ([]byte, error)
+
+// LatestFormats has those that need no map, by name.
+var LatestFormats = map[string]LatestFormat{"json": LocatedLatest("json", nil), "csv": LocatedLatest("csv", nil)}
+
+// LocatedLatest returns the format of a name, or nil. With a map it gives coordinates, and GeoJSON needs one.
+func LocatedLatest(format string, m *api.Map) LatestFormat {
+	write := map[string]func(*pieces, *api.Latest) ([]byte, error){"json": latestJSON, "csv": latestCSV, GeoJSON: latestGeoJSON}[format]
+	if write == nil {
+		return nil
+	}
+	return func(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
+		return write(&pieces{buf: buf, flush: flush, objects: objects{onMap: m}}, l)
+	}
+}
 
 // ReadLatestJSON is to a Latest what ReadJSON is to an answer.
 func ReadLatestJSON(text []byte, l *api.Latest) error { return gojson.Unmarshal(text, l) }
 
 // latestJSON gives the same bytes as encoding/json, and a newline.
-func latestJSON(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
-	p := &pieces{buf: buf, flush: flush}
+func latestJSON(p *pieces, l *api.Latest) ([]byte, error) {
 	p.text("{")
 	p.contents(struct {
 		*api.Latest
@@ -119,7 +132,7 @@ func (o *objects) appendLastReading(buf []byte, r *api.LastReading) []byte {
 	if buf = o.appendFloat(append(buf, `,"value":`...), r.Value); r.Band != nil {
 		buf = o.appendBand(buf, r.Band)
 	}
-	if buf = o.appendOptional(buf, `,"km":`, r.KM); r.Delivered != nil {
+	if buf = o.appendKM(buf, r.Subregion, r.KM); r.Delivered != nil {
 		buf = o.appendTime(append(buf, `,"delivered":{"time":"`...), r.Delivered.Time)
 		buf = o.appendFloat(append(buf, `","value":`...), &r.Delivered.Value)
 		buf = append(o.appendFloat(append(buf, `,"km":`...), &r.Delivered.KM), '}')
@@ -128,11 +141,14 @@ func (o *objects) appendLastReading(buf []byte, r *api.LastReading) []byte {
 }
 
 // latestCSV is laid out as an answer's CSV is. A silent sensor's old reading is in last_value, so no sum over value takes it in.
-func latestCSV(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
-	out := &pieces{buf: buf, flush: flush}
-	w := newNamedCSV(out, "record", "label", "subregion", "sensor", "time", "age_seconds", "value", "km", "band_above", "band_max", "last_value", "last_value_time",
+func latestCSV(out *pieces, l *api.Latest) ([]byte, error) {
+	header := []string{"record", "label", "subregion", "sensor", "time", "age_seconds", "value", "km", "band_above", "band_max", "last_value", "last_value_time",
 		"km_from", "km_to", "mean", "highest", "silent_mean", "direction", "per_minute", "margin", "reporting", "over", "silent", "retired", "revoked",
-		"from", "to", "cause", "reason", "watermark", "kind", "unit", "network", "asked_sensors", "asked_km", "silent_boil", "place_unknown", "unlocated", "silent_time", "last_value_km")
+		"from", "to", "cause", "reason", "watermark", "kind", "unit", "network", "asked_sensors", "asked_km", "silent_boil", "place_unknown", "unlocated", "silent_time", "last_value_km"}
+	if out.onMap != nil {
+		header = append(header, pointColumns...)
+	}
+	w := newNamedCSV(out, header...)
 	labels := map[int]api.Label{}
 	begin := func(record string, subregion int) {
 		w.cells[0], w.cells[1], w.cells[2] = record, string(labels[subregion]), strconv.Itoa(subregion)
@@ -140,7 +156,8 @@ func latestCSV(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
 	census := func(c api.Census) {
 		w.set("reporting", strconv.Itoa(c.Reporting), strconv.Itoa(c.Over), strconv.Itoa(c.Silent), strconv.Itoa(c.Retired), strconv.Itoa(c.Revoked))
 	}
-	whereAndBand := func(km *float64, band *api.Band) {
+	whereAndBand := func(subregion int, km *float64, band *api.Band) {
+		w.set("lat", out.pointCells(subregion, km)...)
 		band = cmp.Or(band, &api.Band{})
 		w.set("km", number(km), number(band[0]), number(band[1]))
 	}
@@ -158,6 +175,7 @@ func latestCSV(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
 	for _, p := range l.Places {
 		begin("place", p.Subregion)
 		w.set("km_from", number(&p.KM.From), number(&p.KM.To), number(p.Mean), number(p.Highest), number(p.SilentMean), string(p.Direction))
+		w.set("lat", out.pointCells(p.Subregion, new((p.KM.From+p.KM.To)/2))...)
 		if p.SilentBoil {
 			w.set("silent_boil", "true")
 		}
@@ -176,27 +194,27 @@ func latestCSV(buf []byte, l *api.Latest, flush Flush) ([]byte, error) {
 		w.endLine()
 	}
 	w.Flush()
-	rest := strings.Repeat(",", len(w.cells)-1-w.columns["last_value_time"])
+	rest := strings.Repeat(",", w.columns["last_value_km"]-w.columns["last_value_time"])
 	for _, list := range [][]api.LastReading{l.Sensors, l.Silent} {
 		for i := 0; i < len(list) && out.pass(); i++ {
 			out.buf = append(out.appendLastReadingCells(out.buf, &list[i], labels[list[i].Subregion]), rest...)
 			if delivered := list[i].Delivered; delivered != nil {
 				out.buf = appendNumber(out.buf, delivered.KM)
 			}
-			out.text("\r\n")
+			out.buf = out.endLine(out.buf, list[i].Subregion, list[i].KM)
 		}
 	}
 	for _, g := range l.Gaps {
 		begin("gap", g.Subregion)
 		w.set("sensor", strconv.Itoa(g.Sensor))
 		w.set("from", g.From.String(), g.To.String(), string(g.Cause), inert(g.Reason))
-		whereAndBand(g.KM, g.Band)
+		whereAndBand(g.Subregion, g.KM, g.Band)
 		w.endLine()
 	}
 	for _, p := range l.Pending {
 		begin("pending", p.Subregion)
 		w.set("sensor", strconv.Itoa(p.Sensor), p.Time.String())
-		whereAndBand(p.KM, &p.Band)
+		whereAndBand(p.Subregion, p.KM, &p.Band)
 		w.endLine()
 	}
 	w.set("record", "end", string(l.Label))

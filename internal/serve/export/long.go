@@ -19,6 +19,8 @@ type Long struct {
 	head   *api.Answer
 	labels map[int]api.Label
 	flush  Flush
+	// onMap is set if the answer is located.
+	onMap *api.Map
 	// held is the byte that waits, and text is scratch space.
 	held, text []byte
 	rows       int
@@ -28,10 +30,17 @@ type Long struct {
 
 // BeginLong writes all that comes before the rows. The head's own rows are left out.
 func BeginLong(format string, head *api.Answer, flush Flush) (*Long, error) {
-	l := &Long{format: format, head: new(*head), labels: partLabels(head), flush: flush}
+	return BeginLocated(format, head, nil, flush)
+}
+
+// BeginLocated is BeginLong for an answer with coordinates, unless the map is nil. With one, the format may be GeoJSON.
+func BeginLocated(format string, head *api.Answer, m *api.Map, flush Flush) (*Long, error) {
+	l := &Long{format: format, head: new(*head), labels: partLabels(head), flush: flush, onMap: m}
 	l.head.Readings, l.head.Tallies = nil, nil
-	out := &pieces{flush: l.send}
+	out := l.pieces(nil, l.send)
 	switch format {
+	case GeoJSON:
+		writeGeoJSONHead(out, l.head)
 	case "json":
 		out.buf, out.err = writeJSON(out, l.head)
 		out.buf = bytes.TrimSuffix(out.buf, []byte(jsonEnd))
@@ -47,6 +56,10 @@ func BeginLong(format string, head *api.Answer, flush Flush) (*Long, error) {
 		return nil, out.err
 	}
 	return l, l.send(out.buf)
+}
+
+func (l *Long) pieces(buf []byte, flush Flush) *pieces {
+	return &pieces{buf: buf, flush: flush, objects: objects{onMap: l.onMap}}
 }
 
 const jsonEnd = "]}\n"
@@ -66,14 +79,25 @@ func (l *Long) send(piece []byte) error {
 
 // AppendRows appends the text of some rows, for Write. Unlike the other methods, it is safe for concurrent use.
 func (l *Long) AppendRows(buf []byte, rows []api.Reading) ([]byte, error) {
-	switch l.format {
-	case "json":
+	o := objects{onMap: l.onMap}
+	switch {
+	case l.format == GeoJSON:
+		for i := range rows {
+			buf = o.appendRowFeature(buf, &rows[i], l.labels[rows[i].Subregion])
+		}
+		return buf, nil
+	case l.format == "json" && l.onMap != nil:
+		for i := range rows {
+			buf = o.appendLocatedRow(buf, &rows[i])
+		}
+		return buf, nil
+	case l.format == "json":
 		for i := range rows {
 			buf = appendRow(buf, rows[i])
 		}
 		return buf, nil
-	case "csv":
-		return appendLines(buf, rows, l.labels), nil
+	case l.format == "csv":
+		return o.appendLines(buf, rows, l.labels), nil
 	}
 	return l.appendBatches(buf, func(t *table) { t.addReadings(rows, l.labels) })
 }
@@ -81,7 +105,7 @@ func (l *Long) AppendRows(buf []byte, rows []api.Reading) ([]byte, error) {
 func (l *Long) appendBatches(buf []byte, add func(*table)) ([]byte, error) {
 	t, begun := l.tables.Get().(*table)
 	if !begun {
-		t = new(table).begin(new(pieces), l.head)
+		t = new(table).begin(l.pieces(nil, nil), l.head)
 		t.add(entry{})
 		t.writeBatch()
 	}
@@ -113,9 +137,9 @@ func (l *Long) WriteRows(rows []api.Reading) (err error) {
 
 // End says that the answer is whole.
 func (l *Long) End() (err error) {
-	out := &pieces{buf: l.held}
+	out := l.pieces(l.held, nil)
 	switch l.format {
-	case "json":
+	case "json", GeoJSON:
 		out.endList()
 		out.text(jsonEnd)
 	case "csv":

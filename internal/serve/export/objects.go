@@ -14,6 +14,8 @@ import (
 // objects writes an answer's JSON objects as json.Marshal would, in a tenth of the time. It keeps the first error.
 type objects struct {
 	err error
+	// onMap is set if the answer is located.
+	onMap *api.Map
 	// why is the text of the last gap's cause and reason, which the next mostly shares.
 	cause  api.Cause
 	reason string
@@ -76,7 +78,11 @@ func appendPart(buf []byte, p *api.Part) []byte { return append(appendPartFields
 // appendPartFields leaves the object open.
 func appendPartFields(buf []byte, p *api.Part) []byte {
 	buf = appendInt(append(buf, `{"subregion":`...), p.Subregion)
-	buf = appendString(append(buf, `,"label":`...), string(p.Label))
+	return appendPartAccount(appendString(append(buf, `,"label":`...), string(p.Label)), p)
+}
+
+// appendPartAccount writes the fields that follow a part's label.
+func appendPartAccount(buf []byte, p *api.Part) []byte {
 	buf = appendUnlessEmpty(buf, `,"reason":`, p.Reason)
 	buf = appendCounts(append(buf, ','), api.Totals{Expected: p.Expected, Delivered: p.Delivered, WitnessedOnly: p.WitnessedOnly, Silent: p.Silent, OutOfRange: p.OutOfRange})
 	buf = appendInt(append(buf, `,"retired":`...), p.Retired)
@@ -131,7 +137,7 @@ func (o *objects) appendGapTail(buf []byte, g *api.Gap) []byte {
 		}
 		buf = append(buf, o.bandText...)
 	}
-	buf = appendInt(append(o.appendOptional(buf, `,"km":`, g.KM), `,"witnesses":`...), g.Witnesses)
+	buf = appendInt(append(o.appendKM(buf, g.Subregion, g.KM), `,"witnesses":`...), g.Witnesses)
 	if g.Recovered {
 		buf = append(buf, `,"recovered":true`...)
 	}
@@ -143,7 +149,7 @@ func (o *objects) appendGapTail(buf []byte, g *api.Gap) []byte {
 
 func (o *objects) appendPending(buf []byte, p *api.Pending) []byte {
 	buf = p.Time.Append(append(appendPlace(buf, p.Sensor, p.Subregion), `,"time":"`...))
-	return append(o.appendOptional(o.appendBand(append(buf, '"'), &p.Band), `,"km":`, p.KM), '}')
+	return append(o.appendKM(o.appendBand(append(buf, '"'), &p.Band), p.Subregion, p.KM), '}')
 }
 
 // appendRow writes a row and a comma.

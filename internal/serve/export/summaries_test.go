@@ -53,6 +53,6 @@ func checkAgainstTheStandardLibrary[T any](t *testing.T, write func([]byte, *T, 
 
 func TestEveryFieldOfASummaryIsWrittenAsTheStandardLibraryDoes(t *testing.T) {
 	checkAgainstTheStandardLibrary(t, OverviewJSON)
-	checkAgainstTheStandardLibrary(t, latestJSON)
+	checkAgainstTheStandardLibrary(t, LatestFormats["json"])
 	checkAgainstTheStandardLibrary(t, SeriesJSON)
 }

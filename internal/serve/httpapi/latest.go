@@ -23,10 +23,13 @@ func (s *Server) latestReadings(c *call) error {
 	}
 	format := "json"
 	if given := params["format"]; given != nil {
-		if format = given[0]; len(given) > 1 || export.LatestFormats[format] == nil {
-			return problem(http.StatusBadRequest, "format=%s: use json or csv, once", format)
+		if format = given[0]; len(given) > 1 || export.LocatedLatest(format, nil) == nil {
+			return problem(http.StatusBadRequest, "format=%s: use json, csv or geojson, once", format)
 		}
 		params.Del("format")
+	}
+	if c.onMap, err = s.takeMap(params, format); err != nil {
+		return err
 	}
 	wanted, q, err := s.parseLatest(params)
 	if err != nil {
@@ -57,7 +60,7 @@ func (s *Server) latestReadings(c *call) error {
 	}
 	c.gzip.expectText()
 	return c.writePieces(s.announce(c, &q, a), format, func(buf []byte, flush export.Flush) ([]byte, error) {
-		return export.LatestFormats[format](buf, reply, flush)
+		return export.LocatedLatest(format, c.onMap)(buf, reply, flush)
 	})
 }
 

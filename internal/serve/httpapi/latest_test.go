@@ -98,7 +98,7 @@ func TestMistakesInAskingForTheLatestReadingsAreNamed(t *testing.T) {
 	w := newWorld(t, settled)
 	for params, cause := range map[string]string{
 		"": "kind is missing", "kind=pressure&above=80": "take no above", "kind=pressure&top=0": "top=0", "kind=pressure&top=1&top=2": "2 times", "kind=pressure&by=km": "sensor or place",
-		"kind=pressure&last=30s": "48s or more", "kind=pressure&format=arrow": "json or csv", "kind=pressure&subregions=8": "no subregion 8", "kind=pressure&km=9-10": "km=9-10",
+		"kind=pressure&last=30s": "48s or more", "kind=pressure&format=arrow": "json, csv or geojson", "kind=pressure&subregions=8": "no subregion 8", "kind=pressure&km=9-10": "km=9-10",
 		"kind=pressure&last=2m&to=2027-01-04T10:02:00Z": "not both", "kind=pressure&from=2100-01-01T00:00:00Z&to=2101-01-01T00:00:00Z": "before now",
 	} {
 		if resp, body := w.request("GET", "/v1/latest?"+params, viewerToken, ""); resp.StatusCode != http.StatusBadRequest || !strings.Contains(body, cause) {

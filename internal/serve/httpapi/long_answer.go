@@ -68,7 +68,7 @@ func (s *Server) longAnswer(c *call, q asked, format string, checkWindow func() 
 	if c.begin(s.announce(c, &q, head), export.ContentTypes[format]); c.Method == http.MethodHead {
 		return nil
 	}
-	out, err := export.BeginLong(format, head, c.send)
+	out, err := export.BeginLocated(format, head, c.onMap, c.send)
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (s *Server) writeOnCores(c *call, status int, format string, a *api.Answer)
 	}
 	c.gzip.expectAnswer(format, a, len(a.Readings))
 	c.begin(status, export.ContentTypes[format])
-	out, err := export.BeginLong(format, a, c.send)
+	out, err := export.BeginLocated(format, a, c.onMap, c.send)
 	if err != nil {
 		return err
 	}

@@ -3,9 +3,13 @@ package httpapi
 import (
 	"math"
 	"net/http"
+	"net/url"
+	"slices"
 	"strconv"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/proto/atlas"
+	"example.com/levee/internal/serve/export"
 )
 
 // drawing serves the map. That needs only the plan, so any process has all of it.
@@ -26,4 +30,28 @@ func (s *Server) drawing(c *call) error {
 		}
 	}
 	return c.writeJSON(http.StatusOK, atlas.Excerpt(s.Plan.InForce().Map(), subregions, points))
+}
+
+// takeMap removes the parameter "coordinates", and returns the map if that or the format asks for them.
+func (s *Server) takeMap(params url.Values, format string) (m *api.Map, err error) {
+	given := params["coordinates"]
+	delete(params, "coordinates")
+	if given != nil && !slices.Equal(given, []string{"true"}) {
+		return nil, problem(http.StatusBadRequest, "coordinates=%s: give coordinates=true once, or leave it out", given[0])
+	}
+	if given != nil || format == export.GeoJSON {
+		m = s.Plan.InForce().Map()
+	}
+	return m, nil
+}
+
+// writeLocated is writeAnswer for one with coordinates.
+func (c *call) writeLocated(status int, format string, a *api.Answer) error {
+	if err := hold(c, footprint(a)+pieceText); err != nil {
+		return err
+	}
+	c.gzip.expectAnswer(format, a, len(a.Readings))
+	return c.writePieces(status, format, func(buf []byte, flush export.Flush) ([]byte, error) {
+		return export.AppendLocated(buf, format, a, c.onMap, flush)
+	})
 }

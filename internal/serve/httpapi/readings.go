@@ -98,8 +98,8 @@ func (c *call) takeFormat(params url.Values) (string, error) {
 		return "arrow", nil
 	case given == nil:
 		return "json", nil
-	case len(given) > 1 || export.Formats[given[0]] == nil:
-		return "", problem(http.StatusBadRequest, "format=%s: use json, csv or arrow, once", given[0])
+	case len(given) > 1 || export.ContentTypes[given[0]] == "":
+		return "", problem(http.StatusBadRequest, "format=%s: use json, csv, arrow or geojson, once", given[0])
 	}
 	return given[0], nil
 }
@@ -122,12 +122,15 @@ func (s *Server) readings(c *call) error {
 	if params.Has("keepable") {
 		return s.keepableReadings(c, params, format, checkWindow)
 	}
+	if c.onMap, err = s.takeMap(params, format); err != nil {
+		return err
+	}
 	q, err := s.parseQuery(params)
 	if err != nil {
 		return err
 	}
-	sharing, shared := export.SharingFormats[format], excerptLists.Get().(*excerpt.List)
-	shared.TakesSilences = sharing.TakesSilences
+	shared := excerptLists.Get().(*excerpt.List)
+	shared.TakesSilences = export.SharingFormats[format].TakesSilences && c.onMap == nil
 	defer func() {
 		shared.Reset()
 		excerptLists.Put(shared)
@@ -150,6 +153,10 @@ func (s *Server) readings(c *call) error {
 	if len(a.Readings) > 2*pieceRows && s.costOf(&q.resolved) >= longCost {
 		shared.MoveAllTo(a)
 		return s.writeOnCores(c, status, format, a)
+	}
+	if c.onMap != nil {
+		shared.MoveAllTo(a)
+		return c.writeLocated(status, format, a)
 	}
 	return s.writeAnswer(c, status, format, a, shared)
 }

@@ -61,6 +61,8 @@ type call struct {
 	readerGrace time.Duration
 	// gzip is set if the response is to be compressed, unless it is small or there is no time.
 	gzip *compressor
+	// onMap is set if the answer is to have coordinates.
+	onMap *api.Map
 	// status is zero until the response has begun.
 	status int
 	// afterwards, if set, writes the rest of the response, which does not count towards the call's time.
