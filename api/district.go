@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,28 @@ import (
 type District struct {
 	Name       string     `json:"name"`
 	Subregions Subregions `json:"subregions"`
+}
+
+// districtText is a District in JSON. Its subregions are text, as in "0-249", since a nation has thousands.
+type districtText struct {
+	Name       string `json:"name"`
+	Subregions string `json:"subregions"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (d District) MarshalJSON() ([]byte, error) {
+	return json.Marshal(districtText{d.Name, d.Subregions.String()})
+}
+
+// UnmarshalJSON is the inverse of MarshalJSON.
+func (d *District) UnmarshalJSON(data []byte) (err error) {
+	var text districtText
+	if err := json.Unmarshal(data, &text); err != nil {
+		return err
+	}
+	d.Name = text.Name
+	d.Subregions, err = ParseSubregions(text.Subregions)
+	return err
 }
 
 // Districts are a network's districts. They do not overlap, and need not cover every subregion.
@@ -35,3 +58,6 @@ func (all Districts) AsStretches() Stretches {
 	}
 	return names
 }
+
+// Names returns all that can stand for subregions in a list of them: the stretches, and then the districts.
+func (s *Status) Names() Stretches { return slices.Concat(s.Stretches, s.Districts.AsStretches()) }

@@ -20,6 +20,7 @@ paths:
         - $ref: "#/components/parameters/min"
         - $ref: "#/components/parameters/max"
         - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/district"
         - $ref: "#/components/parameters/last"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -63,6 +64,7 @@ paths:
         - $ref: "#/components/parameters/min"
         - $ref: "#/components/parameters/max"
         - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/district"
         - $ref: "#/components/parameters/last"
         - $ref: "#/components/parameters/sensors"
         - $ref: "#/components/parameters/km"
@@ -95,6 +97,7 @@ paths:
         - $ref: "#/components/parameters/min"
         - $ref: "#/components/parameters/max"
         - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/district"
         - $ref: "#/components/parameters/last"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -124,6 +127,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/kind"}
         - {$ref: "#/components/parameters/subregions"}
+        - {$ref: "#/components/parameters/district"}
         - {$ref: "#/components/parameters/last"}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
@@ -175,6 +179,7 @@ paths:
         - {name: top, in: query, description: Keep so many of each list. The default is all., schema: {type: integer, minimum: 1}}
         - {name: by, in: query, schema: {type: string, enum: [sensor, place], default: sensor}}
         - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/district"
         - $ref: "#/components/parameters/sensors"
         - $ref: "#/components/parameters/km"
         - $ref: "#/components/parameters/last"
@@ -210,6 +215,7 @@ paths:
         - $ref: "#/components/parameters/min"
         - $ref: "#/components/parameters/max"
         - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/district"
         - $ref: "#/components/parameters/last"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -243,6 +249,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/district"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/export"
@@ -262,6 +269,7 @@ paths:
         whose late readings are about to be judged.
       parameters:
         - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/district"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/export"
@@ -292,6 +300,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/subregions"}
         - {name: by, in: query, description: "Asks for the short form, which sums the nodes up by district. It lists no stretches, and only the nodes and control processes that need attention: at most 100 nodes.", schema: {type: string, enum: [district]}}
+        - {$ref: "#/components/parameters/district"}
       responses:
         "200":
           description: The status.
@@ -304,6 +313,7 @@ paths:
       summary: The alarms, open or closed, that touch the subregions and were open at some time in the window, if one is given
       parameters:
         - {$ref: "#/components/parameters/subregions"}
+        - {$ref: "#/components/parameters/district"}
         - {$ref: "#/components/parameters/last"}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
@@ -380,6 +390,7 @@ paths:
       summary: The lines along which the subregions lie
       parameters:
         - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/district"
         - {name: points, in: query, description: "Thin the lines to about so many points in all, beside their ends.", schema: {type: integer, minimum: 2}}
       responses:
         "200":
@@ -447,7 +458,7 @@ paths:
     get:
       operationId: maintenance
       summary: The lone silent sensors, which raise no alarm, by the subregion where they were last heard
-      parameters: [{$ref: "#/components/parameters/subregions"}]
+      parameters: [{$ref: "#/components/parameters/subregions"}, {$ref: "#/components/parameters/district"}]
       responses:
         "200":
           description: The sensors.
@@ -460,6 +471,7 @@ paths:
       summary: Sensors, by home subregion and state
       parameters:
         - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/district"
         - {name: state, in: query, schema: {type: string, enum: [any, reporting, silent, retired, revoked, spare], default: any}}
       responses:
         "200":
@@ -505,6 +517,7 @@ paths:
       summary: The operator log of the shards that own the subregions, with every other shard's notes, within the window if one is given
       parameters:
         - {$ref: "#/components/parameters/subregions"}
+        - {$ref: "#/components/parameters/district"}
         - {$ref: "#/components/parameters/last"}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
@@ -572,6 +585,7 @@ paths:
       summary: One HTML page with a window's timeline, peaks, labels and actions. The default window is the last 12 hours.
       parameters:
         - {$ref: "#/components/parameters/subregions"}
+        - {$ref: "#/components/parameters/district"}
         - {$ref: "#/components/parameters/last"}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
@@ -729,7 +743,8 @@ components:
     below: {name: below, in: query, description: Strict upper bound., schema: {type: number}}
     min: {name: min, in: query, description: Inclusive lower bound., schema: {type: number}}
     max: {name: max, in: query, description: Inclusive upper bound., schema: {type: number}}
-    subregions: {name: subregions, in: query, description: "Numbers, inclusive ranges and names of stretches; by default all.", example: "3,40-55", schema: {type: string}}
+    subregions: {name: subregions, in: query, description: "Numbers, inclusive ranges and names of stretches or districts; by default all.", example: "3,40-55", schema: {type: string}}
+    district: {name: district, in: query, description: "The names of one or more districts, in place of `subregions`.", example: Harbour, schema: {type: string}}
     last: {name: last, in: query, description: "A window that ends now. Give this, or `from` and `to`.", example: 10m, schema: {type: string}}
     from: {name: from, in: query, description: The window begins after this time., schema: {$ref: "#/components/schemas/Time"}}
     to: {name: to, in: query, description: The window ends at this time. The default is now., schema: {$ref: "#/components/schemas/Time"}}
@@ -1245,7 +1260,7 @@ components:
         signed: {type: string, format: byte}
     Status:
       type: object
-      required: [control, version, disk_free_bytes, disk_size_bytes, damaged_stores, role, now, watermark, start, clock, subregions, sensors, period_seconds, length, width, limits, stretches, nodes, controls]
+      required: [control, version, disk_free_bytes, disk_size_bytes, damaged_stores, role, now, watermark, start, clock, subregions, sensors, period_seconds, length, width, limits, stretches, districts, nodes, controls]
       properties:
         control: {type: integer}
         version: &version {type: string, description: "That of the process's levee binary. This and the next three are empty or 0 until it has been heard."}
@@ -1259,6 +1274,8 @@ components:
         role: {type: string, enum: [operator, viewer]}
         linkless: {type: boolean, description: "Most of its storage nodes have no link to this process itself. It may still answer through a replica."}
         unlinked: {type: array, items: {type: integer}, description: "Those of its storage nodes that have none, whichever subregions were asked for."}
+        token_district: {type: string, description: The district that the request's token is limited to.}
+        token_expires: {$ref: "#/components/schemas/Time"}
         token_name: {type: string, description: "The name of the request's token, if it has one."}
         now: {$ref: "#/components/schemas/Time"}
         watermark: {allOf: [{$ref: "#/components/schemas/Time"}], description: "`now` less `lag`: the oldest watermark that an answer can have."}
@@ -1271,6 +1288,7 @@ components:
         width: {type: number}
         limits: {type: object, additionalProperties: {$ref: "#/components/schemas/Limits"}}
         stretches: {type: array, items: {$ref: "#/components/schemas/Stretch"}}
+        districts: {type: array, items: {$ref: "#/components/schemas/District"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         controls: {type: array, items: {$ref: "#/components/schemas/Control"}}
         webhook: {$ref: "#/components/schemas/Webhook"}
@@ -1437,6 +1455,10 @@ components:
         role: {type: string, enum: [viewer, operator]}
         duty: {type: boolean, description: Its queries go first under overload.}
         built_in: {type: boolean}
+        district: {type: string, description: The only district in which it can change anything.}
+        district_ended: {type: boolean, description: "That district has been removed, so the token can only read."}
+        expires: {$ref: "#/components/schemas/Time"}
+        expired: {type: boolean}
         added: {$ref: "#/components/schemas/Time"}
         by: {type: string}
     Tokens:
@@ -1451,6 +1473,8 @@ components:
         name: {type: string, maxLength: 64}
         role: {type: string, enum: [viewer, operator]}
         duty: {type: boolean}
+        district: {type: string, description: "It can change things only in this district, and cannot make tokens or backups. It can read everything."}
+        expires: {$ref: "#/components/schemas/Time"}
         sha256: {type: string, description: "The hash, in hexadecimal, of a random token that the caller has made. The request is then safe to repeat."}
         by: {type: string, maxLength: 100}
         comment: {type: string, maxLength: 1000}
@@ -1666,7 +1690,7 @@ components:
         rate: {allOf: [{$ref: "#/components/schemas/Rate"}], description: "The rate at the step's end, from earlier steps too where it needs them. It is absent if there are too few readings."}
     Settings:
       type: object
-      required: [control, edition, retention, seal_after, remind, stretches, webhook, subregions, spares, replicas, growth]
+      required: [control, edition, retention, seal_after, remind, stretches, districts, webhook, subregions, spares, replicas, growth]
       properties:
         control: {type: integer}
         edition: {type: integer, description: Counts the changes so far. It is lower at a process that has yet to take up the last.}
@@ -1674,6 +1698,7 @@ components:
         seal_after: {type: string}
         remind: {type: string, description: How long after its last ask a danger that is still met asks again.}
         stretches: {type: array, items: {$ref: "#/components/schemas/Stretch"}}
+        districts: {type: array, items: {$ref: "#/components/schemas/District"}}
         webhook: {type: boolean, description: Whether there is one. Its address may be a secret.}
         subregions: {type: integer, description: Includes those that have yet to begin.}
         spares: {type: integer, description: Of each subregion.}
@@ -1688,6 +1713,12 @@ components:
         subregions: {$ref: "#/components/schemas/Numbers"}
         first_sensor: {type: integer}
         last_sensor: {type: integer}
+    District:
+      type: object
+      required: [name, subregions]
+      properties:
+        name: {type: string, example: Harbour}
+        subregions: {type: string, description: Numbers and inclusive ranges., example: "3,40-55"}
     Stretch:
       type: object
       required: [name, subregions]

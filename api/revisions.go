@@ -30,7 +30,7 @@ const (
 	RoleOperator = "operator"
 )
 
-// Token describes a token that is good.
+// Token describes a token that has not been revoked.
 type Token struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
@@ -40,6 +40,12 @@ type Token struct {
 	// See journal/fair-admission.md and journal/replicas-add-up.md.
 	Duty    bool `json:"duty"`
 	BuiltIn bool `json:"built_in,omitempty"`
+	// District is the only one in which it can change anything. DistrictEnded says that this has been removed, so that it can only read.
+	District      string `json:"district,omitempty"`
+	DistrictEnded bool   `json:"district_ended,omitempty"`
+	// Expires is when it stops being taken, or 0 for never. Expired says that this has passed.
+	Expires Time `json:"expires,omitempty"`
+	Expired bool `json:"expired,omitempty"`
 	// Added and By are from the operator log. A built-in token has neither.
 	Added *Time  `json:"added,omitempty"`
 	By    string `json:"by,omitempty"`
@@ -55,6 +61,9 @@ type TokenRequest struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
 	Duty bool   `json:"duty,omitempty"`
+	// District and Expires, if they are set, limit the token as in a Token.
+	District string `json:"district,omitempty"`
+	Expires  *Time  `json:"expires,omitempty"`
 	// SHA256, if set, is the hash in hexadecimal of a random token that the caller
 	// has made. The request is then safe to repeat. Otherwise the server makes one.
 	SHA256 string `json:"sha256,omitempty"`

@@ -10,6 +10,7 @@ type Settings struct {
 	SealAfter Duration  `json:"seal_after"`
 	Remind    Duration  `json:"remind"`
 	Stretches Stretches `json:"stretches"`
+	Districts Districts `json:"districts"`
 	// Webhook says whether there is one. Its address may be a secret.
 	Webhook bool `json:"webhook"`
 

@@ -14,7 +14,10 @@ type Status struct {
 	Role string `json:"role"`
 	// TokenName is that of the request's token, if it has one. The operator log records it.
 	TokenName string `json:"token_name,omitempty"`
-	Now       Time   `json:"now"`
+	// TokenDistrict is the district that the token is limited to, and TokenExpires when it ends, if it is or does.
+	TokenDistrict string `json:"token_district,omitempty"`
+	TokenExpires  Time   `json:"token_expires,omitempty"`
+	Now           Time   `json:"now"`
 	// Watermark is Now less the lag: the oldest that an answer can have.
 	Watermark Time        `json:"watermark"`
 	Start     Time        `json:"start"`
@@ -30,6 +33,7 @@ type Status struct {
 	Limits map[string]Limits `json:"limits"`
 	// Stretches are the named ones.
 	Stretches Stretches `json:"stretches"`
+	Districts Districts `json:"districts"`
 
 	// Nodes has every subregion that was asked for. The state is "unknown"
 	// where no control process of its shard could be reached.

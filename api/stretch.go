@@ -43,7 +43,7 @@ func (all Stretches) Parse(text string) (Subregions, error) {
 		}
 		found := slices.IndexFunc(all, func(s Stretch) bool { return strings.EqualFold(s.Name, strings.TrimSpace(item)) })
 		if found < 0 {
-			return nil, fmt.Errorf("no stretch is named %q: use numbers such as 3,40-55, or one of %q", strings.TrimSpace(item), all.names())
+			return nil, fmt.Errorf("no stretch or district is named %q: use numbers such as 3,40-55, or one of %q", strings.TrimSpace(item), all.names())
 		}
 		items[i] = all[found].Subregions.String()
 	}

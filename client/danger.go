@@ -44,7 +44,7 @@ func (c *Client) Subregions(ctx context.Context, text string) (api.Subregions, e
 	if err != nil {
 		return nil, err
 	}
-	if subregions, err = status.Stretches.Parse(text); err != nil {
+	if subregions, err = status.Names().Parse(text); err != nil {
 		return nil, &api.Problem{Type: "about:blank", Title: http.StatusText(http.StatusBadRequest), Status: http.StatusBadRequest, Detail: err.Error()}
 	}
 	return subregions, nil

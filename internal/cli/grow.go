@@ -82,6 +82,10 @@ give it again, 1 error, 2 usage.`,
 
 // amend carries out a change of the plan that has its Draft, and prints the settings.
 func amend(cmd *cobra.Command, dir string, change *deploy.PlanChange) error {
+	return amendAndShow(cmd, dir, change, showSettings(new(bool)))
+}
+
+func amendAndShow(cmd *cobra.Command, dir string, change *deploy.PlanChange, show clientRun) error {
 	d, err := deploy.Open(dir)
 	if err == nil {
 		err = d.CheckRoot()
@@ -95,7 +99,7 @@ func amend(cmd *cobra.Command, dir string, change *deploy.PlanChange) error {
 		return unfinished(cmd, err)
 	}
 	find := func() (client.Config, error) { return client.ReadConfig(dir) }
-	return cmp.Or(withClient(find, showSettings(new(bool)))(cmd, nil), withClient(find, checkRules)(cmd, nil))
+	return cmp.Or(withClient(find, show)(cmd, nil), withClient(find, checkRules)(cmd, nil))
 }
 
 // amendmentAction returns the entry in the operator log, or nil if the plans do not differ.
@@ -115,6 +119,12 @@ func amendmentAction(note *api.Note, verb string, before, after *roster.Plan) (*
 	}
 	if stretchesText(before.Stretches) != stretchesText(after.Stretches) || !reflect.DeepEqual(before.Lines, after.Lines) {
 		changes = append(changes, fmt.Sprintf("stretches (%d)", len(after.Stretches)))
+	}
+	const mostNamed = 5
+	if names := redrawnNames(before, after); len(names) > mostNamed {
+		changes = append(changes, fmt.Sprintf("districts (%d)", len(names)))
+	} else if names != nil {
+		changes = append(changes, "districts "+strings.Join(names, " and "))
 	}
 	if !bytes.Equal(before.Webhook(), after.Webhook()) {
 		changes = append(changes, "the webhook")

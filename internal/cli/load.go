@@ -130,7 +130,7 @@ func (v *placesValue) scopeIn(dir string) (*roster.Span, error) {
 	}
 	var stretches api.Stretches
 	if plan != nil {
-		stretches = plan.Stretches
+		stretches = plan.Names()
 	}
 	list, err := stretches.Parse(v.String())
 	if err != nil {

@@ -21,7 +21,7 @@ func TestALoadsScopeMayNameAStretch(t *testing.T) {
 	if scope, err := (&placesValue{"11", "pump house"}).scopeIn(dir); err != nil || *scope != (roster.Span{First: 11, Last: 13}) {
 		t.Errorf("got %v, %v", scope, err)
 	}
-	for list, cause := range map[string]string{"3,Pump house": "one unbroken run", "Sluice": `no stretch is named "Sluice"`} {
+	for list, cause := range map[string]string{"3,Pump house": "one unbroken run", "Sluice": `no stretch or district is named "Sluice"`} {
 		if _, err := (&placesValue{list}).scopeIn(dir); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s: %v", list, err)
 		}

@@ -52,6 +52,7 @@ func rootCommand() *cobra.Command {
 		upgradeCommand,
 		growCommand,
 		settingsCommand,
+		districtsCommand,
 		revisionsCommand,
 		noteCommand,
 		reportCommand,

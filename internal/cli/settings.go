@@ -51,6 +51,7 @@ func showSettings(asJSON *bool) clientRun {
 		t.row("remind", s.Remind)
 		t.row("layout.stretches", cmp.Or(stretchesText(s.Stretches), "none"))
 		t.row("map", mapText(m))
+		t.row("layout.districts", cmp.Or(stretchesText(s.Districts.AsStretches()), "none"))
 		t.row("webhook", map[bool]string{true: "set", false: "none"}[s.Webhook])
 		t.row("subregions", s.Subregions)
 		t.row("spares", s.Spares)
@@ -84,7 +85,7 @@ func stretchesText(stretches api.Stretches) string {
 func setSettingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set KEY=VALUE...",
-		Short: "Change retention, seal_after, remind, layout.stretches or the webhook",
+		Short: "Change retention, seal_after, remind, layout.stretches, layout.districts or the webhook",
 		Long: `Set needs the directory that has operator.json. No process restarts.
 Shortening the retention says what it will delete, and asks first.
 It cannot be shorter than the over of a danger rule that you have given.
@@ -111,7 +112,7 @@ another operator came first, so give it again, 1 error, 2 usage.`,
 		return amend(cmd, dirOf(cmd), &deploy.PlanChange{OnlySettings: true, Draft: func(r *deploy.Root, now roster.Time) (roster.Amendment, *api.Action, error) {
 			a := roster.Amendment{Edition: r.Plan.Edition() + 1}
 			for _, pair := range args {
-				if err := readSetting(&a, r, pair); err != nil {
+				if err := readSetting(&a, r, pair, now); err != nil {
 					return a, nil, usageError(err)
 				}
 			}
@@ -135,7 +136,7 @@ another operator came first, so give it again, 1 error, 2 usage.`,
 }
 
 // readSetting takes a key by its name in a scenario, with or without the section.
-func readSetting(a *roster.Amendment, r *deploy.Root, pair string) (err error) {
+func readSetting(a *roster.Amendment, r *deploy.Root, pair string, now roster.Time) (err error) {
 	key, value, found := strings.Cut(pair, "=")
 	if !found {
 		return errors.New("use KEY=VALUE, such as retention=60d") // the argument may be a secret
@@ -150,6 +151,8 @@ func readSetting(a *roster.Amendment, r *deploy.Root, pair string) (err error) {
 	case "stretches", "layout.stretches":
 		a.Stretches = new(api.Stretches)
 		*a.Stretches, a.Lines, err = scenario.ParseStretches(value, r.Plan)
+	case "districts", "layout.districts":
+		a.Redraw, err = readDistricts(r, value, now)
 	case "webhook", "deployment.webhook":
 		if value == "-" {
 			value = os.Getenv("LEVEE_WEBHOOK")
@@ -165,7 +168,7 @@ func readSetting(a *roster.Amendment, r *deploy.Root, pair string) (err error) {
 	case "danger":
 		err = errors.New("change that with 'levee rules apply'")
 	default:
-		err = errors.New("only retention, seal_after, remind, layout.stretches and webhook can change on a running network. " +
+		err = errors.New("only retention, seal_after, remind, layout.stretches, layout.districts and webhook can change on a running network. " +
 			"The rest, such as the period, is fixed in the sensors and in what has been stored, and takes a new network")
 	}
 	if err != nil {

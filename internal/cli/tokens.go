@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -22,7 +23,7 @@ func tokensCommand() *cobra.Command {
 	find, asJSON := clusterFlags(cmd), addJSONFlag(cmd)
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error { return listTokens(cmd, c, *asJSON) })
 	cmd.AddCommand(
-		&cobra.Command{Use: "list", Short: "List the tokens that are good", Example: "  levee tokens list", Args: cobra.NoArgs, RunE: cmd.RunE},
+		&cobra.Command{Use: "list", Short: "List the tokens that have not been revoked", Example: "  levee tokens list", Args: cobra.NoArgs, RunE: cmd.RunE},
 		addTokenCommand(find, asJSON), revokeTokenCommand(find, asJSON), rotateTokenCommand(asJSON))
 	return cmd
 }
@@ -35,7 +36,7 @@ func listTokens(cmd *cobra.Command, c *client.Client, asJSON bool) error {
 	if warnIfOld(cmd, c); asJSON {
 		return printJSON(cmd, list)
 	}
-	t := newTable(cmd.OutOrStdout(), "NAME", "ROLE", "DUTY", "ADDED", "BY")
+	t := newTable(cmd.OutOrStdout(), "NAME", "ROLE", "DUTY", "DISTRICT", "EXPIRES", "ADDED", "BY")
 	for _, token := range list.Tokens {
 		duty, added := "no", "built in"
 		if token.Duty {
@@ -44,7 +45,17 @@ func listTokens(cmd *cobra.Command, c *client.Client, asJSON bool) error {
 		if token.Added != nil {
 			added = token.Added.String()
 		}
-		t.row(token.Name, token.Role, duty, added, token.By)
+		district, expires := cmp.Or(token.District, "all"), "never"
+		if token.DistrictEnded {
+			district += " (removed)"
+		}
+		if token.Expires != 0 {
+			expires = token.Expires.String()
+		}
+		if token.Expired {
+			expires += " (expired)"
+		}
+		t.row(token.Name, token.Role, duty, district, expires, added, token.By)
 	}
 	return t.flush()
 }
@@ -63,16 +74,22 @@ func addTokenCommand(find func() (client.Config, error), asJSON *bool) *cobra.Co
 	cmd := &cobra.Command{
 		Use:     "add NAME",
 		Short:   "Make a token, and print it once; the operator log names it in place of --by",
-		Example: "  levee tokens add dana --role operator --duty\n  levee tokens add wallboard --role viewer --json",
+		Example: "  levee tokens add dana --role operator --duty\n  levee tokens add kim --role operator --district Harbour --expires 90d\n  levee tokens add wallboard --role viewer --json",
 		Args:    cobra.ExactArgs(1),
 	}
 	var request api.TokenRequest
 	cmd.Flags().StringVar(&request.Role, "role", api.RoleViewer, "viewer, which may only read, or operator")
 	cmd.Flags().BoolVar(&request.Duty, "duty", false, "put its queries first under overload")
+	cmd.Flags().StringVar(&request.District, "district", "", "let it change things only in the district with this `name`")
+	expires := cmd.Flags().String("expires", "", "end it after this long, such as 90d, or at this `time`, such as 2027-04-01 (default never)")
 	completeFlag(cmd, "role", api.RoleViewer, api.RoleOperator)
 	note := noteFlags(cmd)
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, args []string, c *client.Client) error {
 		request.Name, request.Note = args[0], *note
+		err := readLimits(cmd, c, *expires, &request)
+		if err != nil {
+			return err
+		}
 		added, err := c.AddToken(cmd.Context(), request)
 		if err != nil {
 			return err
@@ -84,6 +101,30 @@ func addTokenCommand(find func() (client.Config, error), asJSON *bool) *cobra.Co
 		return printToken(cmd, *asJSON, added, fmt.Sprintf("The %s token of %s is shown only this once:", added.Role, added.Name))
 	})
 	return cmd
+}
+
+// readLimits reads --expires. It refuses a limit that was given empty, as by a script's unset variable, since the token would then have none.
+func readLimits(cmd *cobra.Command, c *client.Client, text string, r *api.TokenRequest) error {
+	if cmd.Flags().Changed("district") && r.District == "" {
+		return usagef("--district is empty: give a name that 'levee districts' lists")
+	}
+	if !cmd.Flags().Changed("expires") {
+		return nil
+	}
+	lasts, err := api.ParseDuration(text)
+	if err != nil {
+		var when timeValue
+		if when.Set(text) != nil || when.text == "" || when.at.Year() == 0 {
+			return usagef("--expires %q: use a length such as 90d, or a date in UTC such as '2027-04-01 18:00'", text)
+		}
+		r.Expires = new(api.TimeOf(when.at))
+		return nil
+	}
+	status, err := c.Status(cmd.Context(), 0) // for the control center's clock
+	if err == nil {
+		r.Expires = new(api.TimeOf(status.Now.UTC().Add(lasts)))
+	}
+	return err
 }
 
 func isBuiltIn(name string) bool {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net/url"
 	"strings"
@@ -64,7 +65,9 @@ func setGiven(params url.Values, flags map[string]string) url.Values {
 type placesValue []string
 
 func (v *placesValue) add(cmd *cobra.Command, usage string) {
-	cmd.Flags().Var(v, "subregions", usage+": numbers, ranges and stretches, such as '3,40-55,Pump house' (default all)")
+	cmd.Flags().Var(v, "subregions", usage+": numbers, ranges, stretches and districts, such as '3,40-55,Pump house' (default all)")
+	cmd.Flags().Var((*districtValue)(v), "district", usage+": those of the district with this `name`")
+	cmd.MarkFlagsMutuallyExclusive("subregions", "district")
 }
 
 func (v *placesValue) Type() string   { return "list" }
@@ -78,6 +81,19 @@ func (v *placesValue) Set(text string) error {
 	}
 	*v = append(*v, text)
 	return nil
+}
+
+// districtValue is the flag --district, which sets what --subregions would.
+type districtValue placesValue
+
+func (v *districtValue) Type() string   { return "name" }
+func (v *districtValue) String() string { return (*placesValue)(v).String() }
+
+func (v *districtValue) Set(name string) error {
+	if !api.IsStretchName(name) {
+		return errors.New("give a name that 'levee districts' lists")
+	}
+	return (*placesValue)(v).Set(name)
 }
 
 // resolve returns nil if the flag was not given.

@@ -139,6 +139,6 @@ func place(plan *roster.Plan, text string) (kept string, members []int, err erro
 	case pattern.Every > 0:
 		return pattern.String(), pattern.In(plan.Subregions()), nil
 	}
-	list, err := plan.Stretches.Parse(text)
+	list, err := plan.Names().Parse(text)
 	return list.String(), list, err
 }

@@ -182,7 +182,7 @@ func TestBadRulesAreRefusedWithTheCause(t *testing.T) {
 	above := api.Threshold{Above: new(80.0)}
 	for cause, r := range map[string]api.Rule{
 		"one of above, below and rise": {},
-		"no stretch is named":          {Subregions: "Weir", Threshold: above},
+		"no stretch or district is named":          {Subregions: "Weir", Threshold: above},
 		"no subregion 6":               {Subregions: "5-6", Threshold: above},
 		"one line":                     {Name: "a\nb", Threshold: above},
 		"unknown level":                {Threshold: api.Threshold{Above: new(80.0), Level: "red"}},

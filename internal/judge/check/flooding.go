@@ -32,7 +32,7 @@ type Flooding struct {
 
 // floodingOf returns nil if there is no flood, or if the scenario is a story, which has a timeline of its own.
 func floodingOf(sc *scenario.Scenario, plan *roster.Plan) *Flooding {
-	f := &Flooding{Began: sc.Present(plan).Stamp(), Districts: scenario.Districts(plan.Subregions()), Flooded: sc.Flooded(plan), Surge: sc.Surge.Happens()}
+	f := &Flooding{Began: sc.Present(plan).Stamp(), Districts: scenario.Districts(plan), Flooded: sc.Flooded(plan), Surge: sc.Surge.Happens()}
 	if len(f.Flooded) == 0 || sc.Lasts > 0 {
 		return nil
 	}

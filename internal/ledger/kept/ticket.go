@@ -27,6 +27,9 @@ type Served struct {
 	body []byte
 }
 
+// Query returns the answer's question, in its URL form.
+func (s Served) Query() string { return s.head.Kept.Query }
+
 // ticketHead is what the Authority signs of a ticket.
 type ticketHead struct {
 	// Era tells a network from its restored copies, which have the same key.

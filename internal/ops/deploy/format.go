@@ -40,6 +40,9 @@ func (d *Directory) RaiseFormat() (err error) {
 	return d.writeManifest(held)
 }
 
+// OnTrial reports whether the network can still go back to an earlier release. It must then store nothing that this would misread.
+func (d *Directory) OnTrial() bool { return d.manifest.Format < format }
+
 // writeManifest replaces the directory's manifest, but keeps its format if that has been raised since m was read.
 func (d *Directory) writeManifest(m manifest) error {
 	var held manifest

@@ -1,6 +1,7 @@
 package revision
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -33,6 +34,8 @@ type Change struct {
 
 	Pin      *Pin   `cbor:"10,keyasint,omitempty"`
 	AddToken *Token `cbor:"11,keyasint,omitempty"`
+	// AddLimitedToken is a kind of its own, so that release 0.6.0 does not take such a token for a full one: see NewToken.
+	AddLimitedToken *Token `cbor:"17,keyasint,omitempty"`
 	// RevokeToken ends the tokens of that name that have no higher number than this revision.
 	RevokeToken  string      `cbor:"12,keyasint,omitempty"`
 	RevokeSensor *Revocation `cbor:"13,keyasint,omitempty"`
@@ -103,7 +106,22 @@ type Token struct {
 	Name           string
 	Hash           TokenHash
 	Operator, Duty bool
+	// District, unless it is none, is the only one in which the token can change anything.
+	District roster.DistrictID `cbor:",omitzero"`
+	// Expires is when it stops being taken, or 0 for never.
+	Expires api.Time `cbor:",omitempty"`
 }
+
+// NewToken returns the change that adds a token.
+func NewToken(t Token) Change {
+	if t.District.None() && t.Expires == 0 {
+		return Change{AddToken: &t}
+	}
+	return Change{AddLimitedToken: &t}
+}
+
+// addedToken returns the token that a change adds, or nil.
+func (c *Change) addedToken() *Token { return cmp.Or(c.AddToken, c.AddLimitedToken) }
 
 // The names of the built-in tokens.
 const (

@@ -120,7 +120,8 @@ func (s *State) FirstInclude(count int, other *State) bool {
 // HasIssued reports whether any revision has added a token, whether or not that is still good.
 func (s *State) HasIssued(hash TokenHash) bool {
 	return slices.ContainsFunc(s.entries, func(e entry) bool {
-		return e.Change.AddToken != nil && e.Change.AddToken.Hash == hash || slices.ContainsFunc(e.Change.Rotate, func(r Rotate) bool { return r.Hash == hash })
+		added := e.Change.addedToken()
+		return added != nil && added.Hash == hash || slices.ContainsFunc(e.Change.Rotate, func(r Rotate) bool { return r.Hash == hash })
 	})
 }
 

@@ -136,6 +136,8 @@ type Bearer struct {
 	// Grant is the revision that added a named token, and Generation is that of a built-in one.
 	Grant      ID
 	Generation int
+	// District is the token's, so that a shard which has yet to hear of the token still knows its limit.
+	District roster.DistrictID `cbor:",omitzero" json:",omitzero"`
 }
 
 // clockSlack is more than two clocks that pass for right can differ by.

@@ -25,7 +25,7 @@ type State struct {
 	Digest ID
 	// Actions are the revisions' entries in the operator log.
 	Actions []api.Action
-	// Tokens are the named ones that are good.
+	// Tokens are the named ones that have not been ended. Some may have expired.
 	Tokens map[TokenHash]Grant
 	// Rotated has the built-in tokens that have been replaced, by name.
 	Rotated map[string]Rotate
@@ -117,9 +117,9 @@ func (s *State) apply(r entry) {
 	if c.Pin != nil {
 		s.pins[c.Pin.Subregion] = append(s.pins[c.Pin.Subregion], *c.Pin)
 	}
-	if t := c.AddToken; t != nil {
+	if t := c.addedToken(); t != nil {
 		// A second try of one request may have been taken by a process that had not heard of the ending.
-		if bearer := (Bearer{Name: t.Name, Grant: r.id}); s.good(bearer) && !slices.ContainsFunc(s.spent[*t], r.action().Repeats) {
+		if bearer := (Bearer{Name: t.Name, Grant: r.id, District: t.District}); s.good(bearer) && !slices.ContainsFunc(s.spent[*t], r.action().Repeats) {
 			s.Tokens[t.Hash] = Grant{*t, r.action(), bearer}
 		} else {
 			s.spent[*t] = append(s.spent[*t], r.action())

@@ -146,6 +146,13 @@ func (p *Plan) DistrictNamed(name string) (DistrictID, error) {
 	return p.DistrictOf(d.Subregions[0]), nil
 }
 
+// HadDistrict reports whether any district has ever had that name, in any case.
+func (p *Plan) HadDistrict(name string) bool {
+	return slices.ContainsFunc(p.drawings, func(d drawing) bool {
+		return slices.ContainsFunc(d.ids, func(id DistrictID) bool { return strings.EqualFold(id.Name, name) })
+	})
+}
+
 // SubregionsOf returns a district's subregions, in order. One that the plan does not have holds none.
 func (p *Plan) SubregionsOf(d DistrictID) api.Subregions {
 	if i := slices.Index(p.DistrictIDs(), d); i >= 0 {

@@ -300,6 +300,9 @@ func (c *Cluster) openDirectory(ctx context.Context) (err error) {
 func sameSettings(a, b *scenario.Scenario) bool {
 	a, b = a.WithoutSecrets(), b.WithoutSecrets()
 	a.Past.Overrun = b.Past.Overrun
+	if b.Layout.Districts == nil && a.Layout.SharesEqually() { // a built-in scenario had none in earlier releases
+		a.Layout.Districts = nil
+	}
 	textA, errA := a.YAML()
 	textB, errB := b.YAML()
 	return errA == nil && errB == nil && bytes.Equal(textA, textB)

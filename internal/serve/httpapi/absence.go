@@ -46,7 +46,7 @@ func (s *Server) checkAfterAbsence(c *call, r route) error {
 	if err := s.checkAfterLoss(c); err != nil {
 		return err
 	}
-	absent, named, secret := s.absent(), c.name != "", r.needs == operator && r.reads()
+	absent, named, secret := s.absent(), c.name != "", r.needs >= desk && r.reads()
 	unsure := false
 	switch {
 	case s.absences.heard.Load() >= absent:

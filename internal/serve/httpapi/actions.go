@@ -235,7 +235,7 @@ type alarmAction struct {
 }
 
 var shardAlarmAction = shardCall[alarmAction, recorded]{"alarm-action", func(s *Server, c *call, in alarmAction) (recorded, error) {
-	if err := cmp.Or(s.owns(in.Episode.Subregion), s.refuseEnded(c, in.By)); err != nil {
+	if err := cmp.Or(s.owns(in.Episode.Subregion), s.refuseEnded(c, in.By), s.refuseOutside(in.By, in.Episode.Subregion)); err != nil {
 		return recorded{}, err
 	}
 	if !s.Node.Ready() && in.Action.What != api.VerbAck {
@@ -282,6 +282,9 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		if err != nil {
 			return err
 		}
+		if err := s.refuseForeignAlarm(c.by, members); err != nil {
+			return err
+		}
 		if what == api.VerbAck {
 			if err := s.mayAcknowledge(members, came); err != nil {
 				return err
@@ -300,6 +303,19 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		logged.DateUnconfirmed = c.dateUnconfirmed
 		return c.writeJSON(http.StatusOK, &api.AlarmAction{Action: logged, Alarm: covered})
 	}
+}
+
+// refuseForeignAlarm is refuseOutside for an alarm. The troubles of a control process belong to no district.
+func (s *Server) refuseForeignAlarm(by *revision.Bearer, members alarm.Incident) error {
+	if len(members) == 0 {
+		return nil
+	}
+	for _, process := range members.Alarm().Processes {
+		if err := refuseBeyondDistricts(by, process); err != nil && !strings.HasPrefix(process, "storage ") {
+			return err
+		}
+	}
+	return s.refuseOutside(by, recordedIn(members)...)
 }
 
 // asItIs returns what an action covers that does not say what was shown, for the reply to show.
@@ -356,7 +372,8 @@ var shardSensorAction = shardCall[sensorAction, api.Action]{"sensor-action", fun
 	if err := s.readOrders(c, in.Sensor); err != nil {
 		return api.Action{}, err
 	}
-	if err := s.refuseEnded(c, in.By); err != nil {
+	home, err := s.ownedHome(in.Sensor)
+	if err := cmp.Or(err, s.refuseEnded(c, in.By), s.refuseOutside(in.By, home)); err != nil {
 		return api.Action{}, err
 	}
 	outcome, err := s.record(c, &in.Action, func(now roster.Time, confirmed func()) error {

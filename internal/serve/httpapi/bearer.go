@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
@@ -18,6 +19,9 @@ type bearer struct {
 	duty bool
 	// name is set for a named token.
 	name string
+	// district is the one that the token is limited to, if any. expires is when it ends, or 0.
+	district roster.DistrictID
+	expires  api.Time
 	// root is set for a peer token signed with the CA's key. It carries no role, since a
 	// captured process may have seen it.
 	root bool
@@ -46,10 +50,10 @@ func (s *Server) bearerOf(state *revision.State, token string) bearer {
 	}
 	switch grant, named := state.Tokens[hash]; {
 	case token == "":
-	case named && grant.Operator:
-		return bearer{role: operator, duty: grant.Duty, name: grant.Name, by: new(grant.Bearer)}
+	case named && s.hasPassed(grant.Expires):
+		return bearer{expires: grant.Expires}
 	case named:
-		return bearer{role: viewer, duty: grant.Duty, name: grant.Name}
+		return namedBearer(grant)
 	case builtIn(revision.OperatorToken, s.operatorHash):
 		return bearer{role: operator, duty: true, by: &revision.Bearer{Name: revision.OperatorToken, Generation: state.Rotated[revision.OperatorToken].Generation}}
 	case builtIn(revision.ViewerToken, s.viewerHash):
@@ -62,14 +66,31 @@ func (s *Server) bearerOf(state *revision.State, token string) bearer {
 	return bearer{root: root, outdated: root && permit.Epoch < state.RootEpoch()}
 }
 
+func namedBearer(grant revision.Grant) bearer {
+	b := bearer{role: viewer, duty: grant.Duty, name: grant.Name, district: grant.District, expires: grant.Expires}
+	if !grant.Operator {
+		return b
+	}
+	if b.role, b.by = desk, new(grant.Bearer); grant.District.None() {
+		b.role = operator
+	}
+	return b
+}
+
+// hasPassed reports whether a token's expiry has come, if it has one.
+func (s *Server) hasPassed(expires api.Time) bool { return expires != 0 && s.Now().Stamp() >= expires }
+
 // unauthorized refuses a call for its token.
 func (c *call) unauthorized() error {
+	if c.server != nil && c.server.hasPassed(c.expires) {
+		return problem(http.StatusUnauthorized, "the token expired at %v: ask an operator for a new one", c.expires)
+	}
 	return problem(http.StatusUnauthorized, "the token is missing or wrong, or has been revoked: send 'Authorization: Bearer TOKEN' with the token in cluster.json")
 }
 
-// checkAgain refuses a call whose token has been revoked or rotated since its headers arrived.
+// checkAgain refuses a call whose token has been revoked or rotated, or has expired, since its headers arrived.
 func (s *Server) checkAgain(c *call) error {
-	if state := s.Node.Revisions.State(); state != c.revisedBefore && s.bearerOf(state, tokenOf(c.Request)).role < c.role {
+	if state := s.Node.Revisions.State(); state != c.revisedBefore && s.bearerOf(state, tokenOf(c.Request)).role < c.role || s.hasPassed(c.expires) {
 		return c.unauthorized()
 	}
 	return nil
@@ -98,11 +119,11 @@ func (s *Server) isPeer(c *call) bool { return c.name == "" && (c.by == nil || s
 
 // stillAllowed returns a test of whether the call's token is still good. It keeps nothing else of the call.
 func (s *Server) stillAllowed(c *call) func() bool {
-	token := tokenOf(c.Request)
+	token, expires := tokenOf(c.Request), c.expires
 	var checked *revision.State
 	return func() bool {
 		state := s.Node.Revisions.State()
-		if state != checked && s.bearerOf(state, token).role == anyone {
+		if state != checked && s.bearerOf(state, token).role == anyone || s.hasPassed(expires) {
 			return false
 		}
 		checked = state

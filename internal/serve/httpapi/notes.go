@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -19,10 +20,12 @@ import (
 type noteAction struct {
 	Action api.Action
 	By     *revision.Bearer
+	// Subregions are those that it is about.
+	Subregions []int `json:",omitempty"`
 }
 
 var shardNote = shardCall[noteAction, recorded]{"note", func(s *Server, c *call, in noteAction) (recorded, error) {
-	if err := s.refuseEnded(c, in.By); err != nil {
+	if err := cmp.Or(s.refuseEnded(c, in.By), s.refuseOutside(in.By, in.Subregions...)); err != nil {
 		return recorded{}, err
 	}
 	return s.record(c, &in.Action, func(now roster.Time, confirmed func()) error {
@@ -43,6 +46,7 @@ func (s *Server) shardsToFile(subregions []int) (shards []int) {
 }
 
 // note adds to the operator log: where it is about, or in this process's shard if it names no place.
+// A district's note that names no place is about that district.
 func (s *Server) note(c *call) error {
 	var note api.PlacedNote
 	taken, err := s.readNote(c, maxNote+kept.MaxTicket, &note)
@@ -53,11 +57,16 @@ func (s *Server) note(c *call) error {
 		return problem(http.StatusBadRequest, "the note is empty: put its text in comment")
 	}
 	subject, shards := "the levee", []int{s.shard}
-	var subregions api.Subregions
+	subregions := s.Plan.InForce().SubregionsOf(c.district)
 	if note.Subregions != "" {
 		if subregions, err = s.parseSubregions(note.Subregions); err != nil {
 			return err
 		}
+	}
+	if err := s.refuseOutside(c.by, subregions...); err != nil {
+		return err
+	}
+	if subregions != nil {
 		subject, shards = s.Plan.InForce().Stretches.Name(subregions), s.shardsToFile(subregions)
 	}
 	action, err := c.newAction(taken, note.Note, api.VerbNote, subject)
@@ -71,9 +80,14 @@ func (s *Server) note(c *call) error {
 	case note.Keep != "" && note.Shown != nil, note.Ticket != "" && (note.Keep != "" || note.Shown != nil):
 		return problem(http.StatusBadRequest, "give only one of keep, ticket and shown. The note was not added")
 	case note.Ticket != "":
-		if err := s.keepServed(&action, shards, note.Ticket); err != nil {
+		answer, err := kept.OpenTicket(note.Ticket, s.keeper.Authority(), s.ticketEra())
+		if err != nil {
 			return problem(http.StatusBadRequest, "ticket: %v. The note was not added", err)
 		}
+		if err := s.refuseForeignAnswer(c.by, answer.Query()); err != nil {
+			return err
+		}
+		s.keepServed(&action, shards, answer)
 	case note.Keep != "":
 		q, err := api.ParseCondition(note.Keep)
 		q.Subregions = subregions
@@ -89,10 +103,13 @@ func (s *Server) note(c *call) error {
 		if err != nil {
 			return problem(http.StatusBadRequest, "shown: %v. The note was not added", err)
 		}
+		if err := s.refuseForeignAnswer(c.by, q.Values().Encode()); err != nil {
+			return err
+		}
 		s.keep(&action, shards, q, &api.ShownAnswer{Label: note.Shown.Label, Had: note.Shown.Had})
 	}
 	outcome, err := recordEach(shards, func(shard int) (recorded, error) {
-		return shardNote.on(s, c, shard, s.peers.patience+confirmPatience, noteAction{action, c.by})
+		return shardNote.on(s, c, shard, s.peers.patience+confirmPatience, noteAction{action, c.by, subregions})
 	})
 	if err != nil {
 		return err
@@ -100,6 +117,16 @@ func (s *Server) note(c *call) error {
 	action = s.asLogged(action)
 	action.AwaitsStorage = outcome.Unstored
 	return s.confirm(c, action)
+}
+
+// refuseForeignAnswer is refuseOutside for an answer that is to be kept. Its query is in URL form.
+func (s *Server) refuseForeignAnswer(by *revision.Bearer, query string) error {
+	params, _ := url.ParseQuery(query) // this network wrote it
+	subregions, err := api.ParseSubregions(params.Get("subregions"))
+	if err != nil || len(subregions) == 0 {
+		return refuseBeyondDistricts(by, "an answer for the whole levee")
+	}
+	return s.refuseOutside(by, subregions...)
 }
 
 // shownQuery checks an answer that a note rests on, and returns its question.

@@ -4,14 +4,16 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
+	"unicode"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/query"
 )
 
-// parseSubregions reads numbers, ranges and names of stretches, all of which must exist.
+// parseSubregions reads numbers, ranges and names of stretches and districts, all of which must exist.
 func (s *Server) parseSubregions(text string) (subregions api.Subregions, err error) {
-	if subregions, err = s.Plan.InForce().Stretches.Parse(text); err == nil {
+	if subregions, err = s.Plan.InForce().Names().Parse(text); err == nil {
 		subregions, err = query.Subregions(s.Plan, subregions)
 	}
 	if err != nil {
@@ -23,10 +25,10 @@ func (s *Server) parseSubregions(text string) (subregions api.Subregions, err er
 // resolveStretches puts numbers in the place of any names in a query's subregions.
 func (s *Server) resolveStretches(params url.Values) error {
 	given := params["subregions"]
-	if len(given) != 1 || len(s.Plan.InForce().Stretches) == 0 {
+	if len(given) != 1 || !strings.ContainsFunc(given[0], unicode.IsLetter) {
 		return nil
 	}
-	subregions, err := s.Plan.InForce().Stretches.Parse(given[0])
+	subregions, err := s.Plan.InForce().Names().Parse(given[0])
 	if err != nil {
 		return badRequest(fmt.Errorf("subregions=%s: %w", given[0], err))
 	}
@@ -34,13 +36,13 @@ func (s *Server) resolveStretches(params url.Values) error {
 	return nil
 }
 
-// whileMeansTheSame returns a test, for one goroutine, of whether the stretches in a list of subregions are as they are now.
+// whileMeansTheSame returns a test, for one goroutine, of whether the names in a list of subregions are as they are now.
 func (s *Server) whileMeansTheSame(text string) func() bool {
 	checked := s.Plan.InForce()
-	was, _ := checked.Stretches.Parse(text) // the caller refuses a bad one
+	was, _ := checked.Names().Parse(text) // the caller refuses a bad one
 	return func() bool {
 		if inForce := s.Plan.InForce(); inForce != checked {
-			if now, _ := inForce.Stretches.Parse(text); !slices.Equal(now, was) {
+			if now, _ := inForce.Names().Parse(text); !slices.Equal(now, was) {
 				return false
 			}
 			checked = inForce

@@ -23,10 +23,12 @@ type role int
 const (
 	anyone role = iota
 	viewer
+	// desk is an operator's token that is limited to a district. A route that takes it must call refuseOutside.
+	desk
 	operator
 )
 
-func (r role) String() string { return [...]string{"anyone", "viewer", "operator"}[r] }
+func (r role) String() string { return [...]string{"anyone", "viewer", "operator", "operator"}[r] }
 
 // call is one request being served.
 type call struct {
@@ -95,8 +97,8 @@ var routes = []route{
 	{"GET", "/v1/evidence", viewer, true, (*Server).evidence},
 	{"GET", "/v1/status", viewer, true, (*Server).status},
 	{"GET", "/v1/alarms", viewer, true, (*Server).alarms},
-	{"POST", "/v1/alarms/{id}/ack", operator, true, actOnAlarm(api.VerbAck)},
-	{"POST", "/v1/alarms/{id}/clear", operator, true, actOnAlarm(api.VerbClear)},
+	{"POST", "/v1/alarms/{id}/ack", desk, true, actOnAlarm(api.VerbAck)},
+	{"POST", "/v1/alarms/{id}/clear", desk, true, actOnAlarm(api.VerbClear)},
 	{"GET", "/v1/rules", viewer, true, (*Server).rules},
 	{"POST", "/v1/rules/apply", operator, true, (*Server).applyRules},
 	{"GET", "/v1/map", viewer, false, (*Server).drawing},
@@ -107,13 +109,13 @@ var routes = []route{
 	{"POST", "/v1/import", operator, true, (*Server).importSalvage},
 	{"GET", "/v1/maintenance", viewer, true, (*Server).maintenance},
 	{"GET", "/v1/sensors", viewer, true, (*Server).sensors},
-	{"POST", "/v1/sensors/{id}/retire", operator, true, actOnSensor(api.VerbRetire)},
-	{"POST", "/v1/sensors/{id}/enroll", operator, true, actOnSensor(api.VerbEnroll)},
+	{"POST", "/v1/sensors/{id}/retire", desk, true, actOnSensor(api.VerbRetire)},
+	{"POST", "/v1/sensors/{id}/enroll", desk, true, actOnSensor(api.VerbEnroll)},
 	{"POST", "/v1/sensors/{id}/revoke", operator, true, (*Server).revokeSensor},
 	{"GET", "/v1/actions", viewer, true, (*Server).actions},
 	{"GET", "/v1/kept", viewer, true, (*Server).keptList},
 	{"GET", "/v1/kept/{id}", viewer, true, (*Server).keptAnswer},
-	{"POST", "/v1/notes", operator, true, (*Server).note},
+	{"POST", "/v1/notes", desk, true, (*Server).note},
 	{"GET", "/v1/report", viewer, true, (*Server).report},
 	{"GET", "/v1/tokens", operator, true, (*Server).tokens},
 	{"POST", "/v1/tokens/add", operator, true, (*Server).addToken},
@@ -227,13 +229,18 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 			return err
 		}
 		return c.unauthorized()
+	case c.role < r.needs && c.role == desk:
+		return problem(http.StatusForbidden, "this needs an operator's token for the whole network, and yours is limited to district %s", c.district.Name)
 	case c.role < r.needs:
 		return problem(http.StatusForbidden, "this needs the operator token; the viewer token may only read")
 	case strings.HasPrefix(r.path, shardPrefix) && !s.isPeer(c):
 		return problem(http.StatusForbidden, "this is for control processes")
-	case r.needs == operator && strings.HasPrefix(r.path, "/v1/") && s.tooEarlyFor(r):
+	case r.needs >= desk && strings.HasPrefix(r.path, "/v1/") && s.tooEarlyFor(r):
 		return s.notReady() // it may not know yet that the token is revoked
 	case !r.ledger:
+		if err := s.takeDistrict(c); err != nil {
+			return err
+		}
 		s.markIfBehind(c, r)
 		return s.serveAside(r, c)
 	case s.tooEarlyFor(r):
@@ -254,6 +261,9 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	}
 	defer c.leave()
 	if err := c.takeForm(); err != nil {
+		return err
+	}
+	if err := s.takeDistrict(c); err != nil {
 		return err
 	}
 	if !strings.HasSuffix(r.path, "/stream") { // its readers share the text of its events

@@ -37,6 +37,7 @@ func (s *Server) status(c *call) error {
 		Subregions: plan.Subregions(), Sensors: plan.Enrolled(), PeriodSeconds: plan.Period.Seconds(),
 		Length: plan.Length, Width: plan.Width, Limits: map[string]api.Limits{}, Nodes: found.Nodes, Controls: s.withOwnView(found.Controls),
 		Stretches: append(api.Stretches{}, plan.InForce().Stretches...),
+		Districts: append(api.Districts{}, plan.InForce().Districts...), TokenDistrict: c.district.Name, TokenExpires: c.expires,
 	}
 	status.Unlinked, status.Linkless = s.Node.Unlinked()
 	if s.webhook.Active() {

@@ -18,8 +18,11 @@ const maxTokens = 10_000
 // tokenName leaves the length out: a counted repeat of these classes takes 2.5 MB to compile, in every process.
 var tokenName = lazy.Regexp(`^[\pL\pN][\pL\pN._@ -]*$`)
 
-func describe(g revision.Grant) api.Token {
-	t := api.Token{Name: g.Name, Role: api.RoleViewer, Duty: g.Duty, Added: &g.Added.At, By: g.Added.By}
+func (s *Server) describeToken(g revision.Grant) api.Token {
+	t := api.Token{
+		Name: g.Name, Role: api.RoleViewer, Duty: g.Duty, Added: &g.Added.At, By: g.Added.By, Expires: g.Expires, Expired: s.hasPassed(g.Expires),
+		District: g.District.Name, DistrictEnded: !g.District.None() && s.Plan.InForce().SubregionsOf(g.District) == nil,
+	}
 	if g.Operator {
 		t.Role = api.RoleOperator
 	}
@@ -35,7 +38,7 @@ func (s *Server) tokens(c *call) error {
 	}
 	var named []api.Token
 	for _, grant := range s.Node.Revisions.State().Tokens {
-		named = append(named, describe(grant))
+		named = append(named, s.describeToken(grant))
 	}
 	slices.SortFunc(named, func(a, b api.Token) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(*a.Added, *b.Added)) })
 	return c.writeJSON(http.StatusOK, &api.Tokens{Tokens: append([]api.Token{
@@ -73,6 +76,25 @@ func newToken(r *api.TokenRequest) (t revision.Token, secret string, err error) 
 	return t, "", checkTokenName(r.Name)
 }
 
+// limitToken gives a new token the district and the expiry that were asked for.
+func (s *Server) limitToken(c *call, t *revision.Token, r *api.TokenRequest) (err error) {
+	if r.Expires != nil {
+		t.Expires = *r.Expires
+	}
+	switch {
+	case r.Expires != nil && t.Expires <= s.Now().Stamp():
+		return problem(http.StatusBadRequest, "expires %v: that has passed", t.Expires)
+	case c.expires != 0 && (r.Expires == nil || t.Expires > c.expires):
+		return problem(http.StatusForbidden, "your token expires at %v, so a token that it adds must expire by then", c.expires)
+	case r.District == "":
+		return nil
+	}
+	if t.District, err = s.Plan.InForce().DistrictNamed(r.District); err != nil {
+		return badRequest(err)
+	}
+	return nil
+}
+
 func (s *Server) addToken(c *call) error {
 	var r api.TokenRequest
 	taken, err := s.readRevision(c, maxNote, &r)
@@ -81,6 +103,9 @@ func (s *Server) addToken(c *call) error {
 	}
 	token, secret, err := newToken(&r)
 	if err != nil {
+		return err
+	}
+	if err := s.limitToken(c, &token, &r); err != nil {
 		return err
 	}
 	action, err := c.newAction(taken, r.Note, api.VerbAddToken, "token "+r.Name)
@@ -95,7 +120,7 @@ func (s *Server) addToken(c *call) error {
 	if err := cmp.Or(s.checkHonoured(c, grant.Added), err); err != nil {
 		return err
 	}
-	return c.writeJSON(http.StatusOK, &api.NewToken{Token: describe(grant), Secret: secret, Reach: reach})
+	return c.writeJSON(http.StatusOK, &api.NewToken{Token: s.describeToken(grant), Secret: secret, Reach: reach})
 }
 
 // grant adds a token, unless the request is a repeat.
@@ -117,7 +142,7 @@ func (s *Server) grant(c *call, token revision.Token, action api.Action) (revisi
 	if len(state.Tokens) >= maxTokens {
 		return revision.Grant{}, problem(http.StatusConflict, "there are %d tokens, which is the limit: revoke some", maxTokens)
 	}
-	err := s.commit(c, &action, revision.Change{AddToken: &token})
+	err := s.commit(c, &action, revision.NewToken(token))
 	if g, good := s.Node.Revisions.State().Tokens[token.Hash]; good && g.Added == action && len(s.unheardSinceLoss()) > 0 {
 		s.refill.granted.Store(g.Bearer.Grant, nil)
 	}

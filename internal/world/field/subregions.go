@@ -74,7 +74,7 @@ func (s Subregions) Check(n int) error {
 	case s.IsZero():
 		return fmt.Errorf(`subregions are missing: write them as "3,40-55", "every 10 from 5" or "all"`)
 	case s.Named():
-		return fmt.Errorf(`%q is not a subregion or a name in layout.stretches: use the form "3,40-55,Pump house"`, s.named)
+		return fmt.Errorf(`%q is not a subregion or a name in layout.stretches or layout.districts: use the form "3,40-55,Pump house"`, s.named)
 	case len(s.list) > 0 && s.list[len(s.list)-1] >= n:
 		return fmt.Errorf("there is no subregion %d: the last is %d", s.list[len(s.list)-1], n-1)
 	}

@@ -147,7 +147,7 @@ func (l *Layout) check() error {
 	if l.FlashKB < 4 || l.FlashKB > 8192 {
 		return fmt.Errorf("flash_kb %d: use 4 to 8192", l.FlashKB)
 	}
-	err := cmp.Or(checkSensors(l.Sensors), l.checkStretches())
+	err := cmp.Or(checkSensors(l.Sensors), l.checkStretches(), l.checkDistricts())
 	for _, size := range l.Sizes {
 		err = cmp.Or(err, size.Subregions.Check(l.Subregions), checkSensors(size.Sensors))
 	}

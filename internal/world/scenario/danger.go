@@ -75,7 +75,7 @@ func ParseRules(name string, text []byte, network *api.Status) ([]api.Rule, erro
 		}
 		if set.adds { // one rule
 			added := &s.Danger[len(s.Danger)-1]
-			added.Subregions.Resolve(network.Stretches)
+			added.Subregions.Resolve(network.Names())
 			// A scenario's pattern moves to suit its size. Here it would be in force where it does not say.
 			first := field.ListOf(added.Subregions.Pattern().First)
 			if err := cmp.Or(added.checkPlace(network.Subregions), first.Check(network.Subregions)); err != nil {

@@ -24,6 +24,7 @@ func (s *Scenario) Resize(subregions int) error {
 		return err
 	}
 	s.Layout.Subregions = subregions
+	s.Layout.fitDistricts(before)
 	m := &mapping{from: before.Subregions(), to: subregions}
 	if landmarks := s.landmarks(before); s.furthest(landmarks) >= subregions {
 		m.shrink(landmarks, s.patterned())

@@ -62,7 +62,8 @@ type Layout struct {
 
 	Stretches []Stretch `yaml:"stretches"`
 	// lines are those of the Stretches, once their files have been read.
-	lines []atlas.Line
+	lines     []atlas.Line
+	Districts []District `yaml:"districts,omitempty"`
 }
 
 // Size is the number of sensors in some subregions.

@@ -33,23 +33,34 @@ func (l *Layout) stretches() (all api.Stretches) {
 	return all
 }
 
-// resolveNames replaces the names of stretches by their subregions. Check reports any that is left.
+// resolveNames replaces the names of stretches and districts by their subregions. Check reports any that is left.
 func (s *Scenario) resolveNames() {
 	stretches := s.Layout.stretches()
-	for _, p := range s.places() {
-		p.Resolve(stretches)
+	for i := range s.Layout.Districts {
+		s.Layout.Districts[i].Subregions.Resolve(stretches)
 	}
+	names := append(stretches, s.Layout.districts().AsStretches()...)
+	for _, p := range s.places() {
+		p.Resolve(names)
+	}
+}
+
+// CheckName refuses a name for a stretch or a district that could not stand in a list of subregions.
+func CheckName(what, name string) error {
+	var read field.Subregions
+	unfit := func(r rune) bool { return !unicode.IsPrint(r) || strings.ContainsRune(",[]", r) }
+	if read.UnmarshalText([]byte(name)) != nil || !read.Named() || len(name) > maxStretchName || name != strings.TrimSpace(name) || strings.ContainsFunc(name, unfit) {
+		return fmt.Errorf(`%q cannot name a %s: begin with a letter, but not with "all" or "every", and use up to %d bytes with no comma or square bracket`, name, what, maxStretchName)
+	}
+	return nil
 }
 
 func (l *Layout) checkStretches() error {
 	for i, s := range l.Stretches {
-		var read field.Subregions
-		unfit := func(r rune) bool { return !unicode.IsPrint(r) || strings.ContainsRune(",[]", r) }
-		switch {
-		case read.UnmarshalText([]byte(s.Name)) != nil || !read.Named() || len(s.Name) > maxStretchName ||
-			s.Name != strings.TrimSpace(s.Name) || strings.ContainsFunc(s.Name, unfit):
-			return fmt.Errorf(`%q cannot name a stretch: begin with a letter, but not with "all" or "every", and use up to %d bytes with no comma or square bracket`, s.Name, maxStretchName)
-		case slices.ContainsFunc(l.Stretches[:i], func(o Stretch) bool { return strings.EqualFold(o.Name, s.Name) }):
+		if err := CheckName("stretch", s.Name); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(l.Stretches[:i], func(o Stretch) bool { return strings.EqualFold(o.Name, s.Name) }) {
 			return fmt.Errorf("two stretches are named %q", s.Name)
 		}
 		if err := s.Subregions.Check(l.Subregions); err != nil {

@@ -65,13 +65,19 @@ const (
 	shardGoes              = 11
 )
 
-// Districts divides a levee into twentieths, of at least one subregion each.
-func Districts(subregions int) []roster.Span {
-	districts := make([]roster.Span, min(20, subregions))
-	for i := range districts {
-		districts[i] = roster.Span{First: i * subregions / len(districts), Last: (i+1)*subregions/len(districts) - 1}
+// Districts returns the plan's own, if they cover the levee as runs, in order. Otherwise it divides the levee into twentieths.
+func Districts(plan *roster.Plan) []roster.Span {
+	var runs []roster.Span
+	next := 0
+	for _, d := range plan.Districts {
+		if run := (roster.Span{First: next, Last: next + len(d.Subregions) - 1}); d.Subregions[0] == run.First && slices.Max(d.Subregions) == run.Last {
+			runs, next = append(runs, run), run.Last+1
+		}
 	}
-	return districts
+	if next == plan.Subregions() {
+		return runs
+	}
+	return equalShares(plan.Subregions(), 20)
 }
 
 // Happens reports whether the scenario has a surge.
@@ -163,7 +169,7 @@ func (d *surgeDraw) dice(purpose string) *rand.Rand {
 // floods gives each flooded district its own depth. They are spread evenly from the least to the most.
 func (d *surgeDraw) floods() (floods []values.Surge) {
 	var wet []field.Subregions
-	for _, district := range Districts(d.plan.Subregions()) {
+	for _, district := range Districts(d.plan) {
 		if first, last := max(district.First, d.water.First), min(district.Last, d.water.Last); first <= last {
 			wet = append(wet, field.ListOf(api.Span(first, last)...))
 		}

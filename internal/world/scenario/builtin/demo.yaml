@@ -1,5 +1,7 @@
 extends: calm
 description: The full network, with one place for each of the four labels.
+layout:
+  districts: [{name: Westmark}, {name: Havenland}, {name: Reedmoor}, {name: Oostdiep}]
 values:
   seepage:
     - {subregions: 2, share: 0.15}

@@ -1,5 +1,27 @@
 extends: masking
 description: A third of the levee floods, ebbs and floods again, with boils, masking, slow processes, lost links, a crowd and a national center.
+layout:
+  districts:
+    - {name: Aldermere}
+    - {name: Brinkum}
+    - {name: Curlew}
+    - {name: Dunemark}
+    - {name: Eelbrook}
+    - {name: Fenholm}
+    - {name: Gullwick}
+    - {name: Havenland}
+    - {name: Inkmoor}
+    - {name: Jettyford}
+    - {name: Kelpsand}
+    - {name: Lapwing}
+    - {name: Mudflat}
+    - {name: Netherwold}
+    - {name: Oostdiep}
+    - {name: Ploverend}
+    - {name: Quayside}
+    - {name: Reedmoor}
+    - {name: Saltmere}
+    - {name: Ternhead}
 surge:
   flooded: 0.3333
   least_alarming: 0.5

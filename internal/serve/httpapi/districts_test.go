@@ -1,0 +1,231 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
+)
+
+// newDistrictWorld has a district in the first shard, one across the two shards, and a subregion in neither. The cheat is in Mid.
+func newDistrictWorld(t *testing.T) *world {
+	t.Helper()
+	config := worldConfig(2)
+	config.Districts = api.Districts{{Name: "West", Subregions: api.Span(0, 2)}, {Name: "Mid", Subregions: api.Span(3, 6)}}
+	return newWorldWith(t, config, settled)
+}
+
+func (w *world) deskToken(district string) string {
+	return must(w.client(0).AddToken(w.Context(), api.TokenRequest{Name: "desk of " + district, Role: api.RoleOperator, District: district})).Secret
+}
+
+// redrawAt gives new districts to some control processes, which pass them on when they can.
+func (w *world) redrawAt(districts api.Districts, controls ...int) {
+	state := w.controls[controls[0]].Revisions.State()
+	a := &roster.Amendment{Edition: len(state.Amendments) + 1, Redraw: &roster.Redrawing{At: w.now(), Districts: districts}}
+	signed := must(state.Sign(rootKey, nil, revision.Change{Amend: a}))
+	for _, i := range controls {
+		if err := w.controls[i].Revisions.Add(signed); err != nil {
+			w.Fatal(err)
+		}
+	}
+}
+
+// attempt is one request of a district's operator.
+type attempt struct{ path, body string }
+
+// deskAttempts classifies every route that takes a district's token for a change, or for a secret. The token is West's.
+// Those outside must be refused, and those inside taken from the token of the district that they name.
+func deskAttempts(w *world) map[string]struct {
+	outside []attempt
+	inside  map[string]attempt
+} {
+	ticket := func(subregions string) string {
+		var served api.KeepableAnswer
+		_, body := w.request(http.MethodGet, "/v1/readings?kind=pressure&last=1m&keepable=true"+subregions, viewerToken, "")
+		if err := json.Unmarshal([]byte(body), &served); err != nil || served.Keepable.Ticket == "" {
+			w.Fatalf("no ticket in %.300s: %v", body, err)
+		}
+		return fmt.Sprintf(`{"comment": "seen", "subregions": "1", "ticket": %q}`, served.Keepable.Ticket)
+	}
+	shown := func(first, last int) string {
+		return fmt.Sprintf(`{"comment": "seen", "shown": {"query": %q, "label": "complete"}}`, alarming(first, last).Values().Encode())
+	}
+	type sorts = struct {
+		outside []attempt
+		inside  map[string]attempt
+	}
+	onAlarm := func(verb string) sorts {
+		a := attempt{"/v1/alarms/" + cheatAlarm + "/" + verb, "{}"}
+		return sorts{[]attempt{a}, map[string]attempt{"Mid": a}}
+	}
+	onSensor := func(verb string) sorts {
+		of := func(id int) attempt { return attempt{fmt.Sprintf("/v1/sensors/%d/%s", id, verb), "{}"} }
+		return sorts{[]attempt{of(120), of(deadSensor), of(300)}, map[string]attempt{"West": of(119), "Mid": of(deadSensor)}}
+	}
+	const notes = "/v1/notes"
+	return map[string]sorts{
+		"/v1/alarms/{id}/ack": onAlarm("ack"), "/v1/alarms/{id}/clear": onAlarm("clear"),
+		"/v1/sensors/{id}/retire": onSensor("retire"), "/v1/sensors/{id}/enroll": onSensor("enroll"),
+		notes: {
+			[]attempt{
+				{notes, `{"comment": "boil", "subregions": "2-3"}`}, {notes, `{"comment": "boil", "subregions": "7"}`}, {notes, `{"comment": "boil", "subregions": "Mid", "keep": "pressure"}`},
+				{notes, ticket("")}, {notes, ticket("&district=Mid")}, {notes, shown(2, 5)},
+			},
+			map[string]attempt{"West": {notes, ticket("&district=West")}, "Mid": {notes, `{"comment": "boil", "keep": "pressure"}`}},
+		},
+	}
+}
+
+// changeable returns all that an operator's request can change, as every control process has it.
+func (w *world) changeable() (all []string) {
+	for i := range w.controls {
+		all = append(all, fmt.Sprint(w.controls[i].Revisions.State().Digest), fmt.Sprint(w.servers[i].keeper.Digests()))
+		for _, path := range []string{"/v1/actions?only=actions", "/v1/sensors?state=retired", "/v1/rules", "/v1/settings"} {
+			_, body := w.requestAt(i, http.MethodGet, path, operatorToken, "")
+			all = append(all, body)
+		}
+	}
+	return all
+}
+
+func TestADistrictsTokenChangesNothingElsewhere(t *testing.T) {
+	t.Parallel()
+	w := newDistrictWorld(t)
+	tokens := map[string]string{"West": w.deskToken("west"), "Mid": w.deskToken("Mid")}
+	classified, before := deskAttempts(w), w.changeable()
+	for _, r := range slices.Concat(routes, privateRoutes) {
+		refused := classified[r.path].outside
+		switch {
+		case r.needs == operator:
+			refused = []attempt{{strings.NewReplacer("{id}", "1", "{name}", "dana").Replace(r.path), "{}"}}
+		case r.needs < desk && r.method == http.MethodGet: // it gives a district's token only what any viewer gets
+		case r.needs < desk || len(refused) == 0 || len(classified[r.path].inside) == 0:
+			t.Errorf("%s %s is open to a district's token: have it need operator, or call refuseOutside and add it to deskAttempts", r.method, r.path)
+		}
+		for control := range w.web {
+			for _, a := range refused {
+				if reply, body := w.requestAt(control, r.method, a.path, tokens["West"], a.body); reply.StatusCode != http.StatusForbidden || !strings.Contains(body, "district West") {
+					t.Errorf("control %d, %s %.100s: %s %s", control, a.path, a.body, reply.Status, body)
+				}
+			}
+		}
+	}
+	for i, now := range w.changeable() {
+		if now != before[i] {
+			t.Errorf("this was\n%s\nand is now\n%s", before[i], now)
+		}
+	}
+	for _, r := range routes {
+		for district, a := range classified[r.path].inside {
+			if reply, body := w.requestAt(2, r.method, a.path, tokens[district], a.body); reply.StatusCode != http.StatusOK {
+				t.Errorf("in %s, %s %.100s: %s %s", district, a.path, a.body, reply.Status, body)
+			}
+		}
+	}
+}
+
+func TestTheShardThatTakesAnActionGoesByItsOwnBorders(t *testing.T) {
+	t.Parallel()
+	w := newDistrictWorld(t)
+	w.deskToken("Mid")
+	var by revision.Bearer
+	for _, grant := range w.controls[0].Revisions.State().Tokens {
+		by = grant.Bearer
+	}
+	w.redrawAt(api.Districts{{Name: "Mid", Subregions: api.Span(3, 5)}}, 0, 1, 2, 3)
+	action := api.Note{By: "kim", Comment: "late"}.Action(w.now().Stamp(), api.VerbRetire, "sensor 261")
+	for path, passedOn := range map[string]any{
+		shardSensorAction.route().path: sensorAction{deadSensor, action, &by},
+		shardNote.route().path:         noteAction{action, &by, []int{6}},
+	} {
+		if reply, body := w.requestAt(2, http.MethodPost, path, operatorToken, string(must(json.Marshal(passedOn)))); reply.StatusCode != http.StatusForbidden {
+			t.Errorf("%s: %s %s", path, reply.Status, body)
+		}
+	}
+}
+
+func TestADistrictThatIsMadeAgainRevivesNoToken(t *testing.T) {
+	t.Parallel()
+	w := newDistrictWorld(t)
+	token := w.deskToken("West")
+	w.redrawAt(nil, 0, 1, 2, 3)
+	w.eventually("the clock has moved", func() bool { return w.now() > w.servers[0].Plan.InForce().RedrawnAt() })
+	w.redrawAt(api.Districts{{Name: "West", Subregions: api.Span(0, 2)}}, 0, 1, 2, 3)
+	for _, a := range []attempt{{"/v1/sensors/1/retire", "{}"}, {"/v1/notes", `{"comment": "back"}`}} {
+		if reply, body := w.request(http.MethodPost, a.path, token, a.body); reply.StatusCode != http.StatusForbidden || !strings.Contains(body, "has been removed") {
+			t.Errorf("%s: %s %s", a.path, reply.Status, body)
+		}
+	}
+	if listed := must(w.client(0).Tokens(t.Context())).Tokens[2]; !listed.DistrictEnded {
+		t.Errorf("it is listed as %+v", listed)
+	}
+}
+
+func TestATokenEndsWhenItExpires(t *testing.T) {
+	t.Parallel()
+	w := newDistrictWorld(t)
+	expires := w.now().Add(time.Hour).Stamp()
+	token := must(w.client(0).AddToken(t.Context(), api.TokenRequest{Name: "locum", Role: api.RoleOperator, Expires: &expires})).Secret
+	for body, want := range map[string]int{
+		`{"name": "a", "role": "viewer"}`:                                          http.StatusForbidden,
+		fmt.Sprintf(`{"name": "b", "role": "viewer", "expires": "%v"}`, expires+1): http.StatusForbidden,
+		fmt.Sprintf(`{"name": "c", "role": "viewer", "expires": "%v"}`, expires):   http.StatusOK,
+		`{"name": "d", "role": "viewer", "expires": "1970-01-01T00:00:00Z"}`:       http.StatusBadRequest,
+	} {
+		if reply, text := w.request(http.MethodPost, "/v1/tokens/add", token, body); reply.StatusCode != want {
+			t.Errorf("%s: %s %s", body, reply.Status, text)
+		}
+	}
+	open := &call{Request: must(http.NewRequestWithContext(t.Context(), http.MethodGet, "/", http.NoBody))}
+	open.Request.Header.Set("Authorization", "Bearer "+token)
+	open.bearer = w.servers[0].bearerOf(w.controls[0].Revisions.State(), token)
+	streamGoesOn := w.servers[0].stillAllowed(open)
+	if !streamGoesOn() {
+		t.Error("a stream ends before its token does")
+	}
+	w.skew[0].Store(int64(time.Hour))
+	if reply, body := w.request(http.MethodGet, "/v1/settings", token, ""); reply.StatusCode != http.StatusUnauthorized || !strings.Contains(body, "expired at") || streamGoesOn() {
+		t.Errorf("an hour on: %s %s", reply.Status, body)
+	}
+}
+
+func TestADistrictCanBeNamedWhereverSubregionsCan(t *testing.T) {
+	t.Parallel()
+	var described []string
+	for path, item := range specification(t).Paths.Map() {
+		if op := item.Get; op != nil && op.Parameters.GetByInAndName("query", "subregions") != nil {
+			if described = append(described, path); op.Parameters.GetByInAndName("query", "district") == nil || !slices.Contains(placedPaths, path) {
+				t.Errorf("%s takes subregions, but no district", path)
+			}
+		}
+	}
+	if len(described) == 0 {
+		t.Fatal("no route takes subregions")
+	}
+	w := newDistrictWorld(t)
+	for query, want := range map[string]string{
+		"district=mid": "3-6", "district=Mid,West": "0-6", "subregions=7,West": "0-2,7",
+		"district=Pump+house": "no district is named", "district=": "no district is named", "district=Mid&subregions=1": "not both",
+	} {
+		_, got := w.request(http.MethodGet, "/v1/overview?kind=pressure&last=1m&"+query, viewerToken, "")
+		var overview api.Overview
+		if json.Unmarshal([]byte(got), &overview) == nil && len(overview.Subregions) > 0 {
+			var asked api.Subregions
+			for _, part := range overview.Subregions {
+				asked = append(asked, part.Subregion)
+			}
+			got = asked.String()
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("%s: got %s, want %s", query, got, want)
+		}
+	}
+}
