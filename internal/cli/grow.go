@@ -124,7 +124,7 @@ func amendmentAction(note *api.Note, verb string, before, after *roster.Plan) (*
 	if names := redrawnNames(before, after); len(names) > mostNamed {
 		changes = append(changes, fmt.Sprintf("districts (%d)", len(names)))
 	} else if names != nil {
-		changes = append(changes, "districts "+strings.Join(names, " and "))
+		changes = append(changes, "districts ("+strings.Join(names, ", ")+")")
 	}
 	if !bytes.Equal(before.Webhook(), after.Webhook()) {
 		changes = append(changes, "the webhook")

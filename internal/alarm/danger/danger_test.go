@@ -181,18 +181,18 @@ func TestTheDefaultCountsFollowTheRoster(t *testing.T) {
 func TestBadRulesAreRefusedWithTheCause(t *testing.T) {
 	above := api.Threshold{Above: new(80.0)}
 	for cause, r := range map[string]api.Rule{
-		"one of above, below and rise": {},
-		"no stretch or district is named":          {Subregions: "Weir", Threshold: above},
-		"no subregion 6":               {Subregions: "5-6", Threshold: above},
-		"one line":                     {Name: "a\nb", Threshold: above},
-		"unknown level":                {Threshold: api.Threshold{Above: new(80.0), Level: "red"}},
-		"unknown kind":                 {Threshold: api.Threshold{Above: new(80.0), Kind: "wind"}},
-		"share 5":                      {Threshold: api.Threshold{Above: new(80.0), Share: 5}},
-		"over 2h":                      {Threshold: api.Threshold{Above: new(80.0), Over: api.Duration(2 * time.Hour)}},
-		"negative":                     {Threshold: api.Threshold{Above: new(80.0), Count: -1}},
-		"tenths":                       {Threshold: api.Threshold{Above: new(80.05)}},
-		"no share or within":           {Threshold: api.Threshold{Rise: new(5.0), Within: 30}},
-		"rise -1":                      {Threshold: api.Threshold{Rise: new(-1.0)}},
+		"one of above, below and rise":    {},
+		"no stretch or district is named": {Subregions: "Weir", Threshold: above},
+		"no subregion 6":                  {Subregions: "5-6", Threshold: above},
+		"one line":                        {Name: "a\nb", Threshold: above},
+		"unknown level":                   {Threshold: api.Threshold{Above: new(80.0), Level: "red"}},
+		"unknown kind":                    {Threshold: api.Threshold{Above: new(80.0), Kind: "wind"}},
+		"share 5":                         {Threshold: api.Threshold{Above: new(80.0), Share: 5}},
+		"over 2h":                         {Threshold: api.Threshold{Above: new(80.0), Over: api.Duration(2 * time.Hour)}},
+		"negative":                        {Threshold: api.Threshold{Above: new(80.0), Count: -1}},
+		"tenths":                          {Threshold: api.Threshold{Above: new(80.05)}},
+		"no share or within":              {Threshold: api.Threshold{Rise: new(5.0), Within: 30}},
+		"rise -1":                         {Threshold: api.Threshold{Rise: new(-1.0)}},
 	} {
 		if _, err := danger.NewBook(planOf(t, 200), []api.Rule{r}); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("want %q, got %v", cause, err)

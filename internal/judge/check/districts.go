@@ -16,10 +16,11 @@ import (
 // Districts has a flood's figures by place and time, since one district's bad minute is lost in the figures of a whole run.
 type Districts []*District
 
-// District is a twentieth of the levee.
+// District is one of the plan's, or else a twentieth of the levee, which has no Name.
 type District struct {
-	First int `json:"first_subregion"`
-	Last  int `json:"last_subregion"`
+	Name  string `json:"name,omitempty"`
+	First int    `json:"first_subregion"`
+	Last  int    `json:"last_subregion"`
 	// Flooded says that a flood reaches any of it.
 	Flooded bool `json:"flooded"`
 	// Minutes are by number, from 0 at the scenario's start.
@@ -47,7 +48,7 @@ func newDistricts(f *Flooding) (all Districts) {
 		return nil
 	}
 	for _, span := range f.Districts {
-		all = append(all, &District{First: span.First, Last: span.Last, Flooded: f.reaches(slices.Collect(span.All)), Minutes: map[int]*Minute{}})
+		all = append(all, &District{Name: f.Names[span], First: span.First, Last: span.Last, Flooded: f.reaches(slices.Collect(span.All)), Minutes: map[int]*Minute{}})
 	}
 	return all
 }
@@ -68,7 +69,7 @@ func (ds Districts) at(f *Flooding, subregion int, t api.Time) *Minute {
 func (ds *Districts) merge(other Districts) {
 	for i, o := range other {
 		if i == len(*ds) {
-			*ds = append(*ds, &District{First: o.First, Last: o.Last, Flooded: o.Flooded, Minutes: map[int]*Minute{}})
+			*ds = append(*ds, &District{Name: o.Name, First: o.First, Last: o.Last, Flooded: o.Flooded, Minutes: map[int]*Minute{}})
 		}
 		for n, m := range o.Minutes {
 			into := (*ds)[i].minute(n)
@@ -128,7 +129,7 @@ func (ds Districts) table() string {
 		if d.Flooded {
 			water = "flooded"
 		}
-		row(fmt.Sprintf("%d: %v, %s", i, api.Subregions(slices.Collect(roster.Span{First: d.First, Last: d.Last}.All)), water), ds[i:i+1])
+		row(fmt.Sprintf("%s: %v, %s", strings.TrimSpace(fmt.Sprint(i, " ", d.Name)), api.Subregions(slices.Collect(roster.Span{First: d.First, Last: d.Last}.All)), water), ds[i:i+1])
 		for n := range d.Minutes {
 			first, last = min(first, n), max(last, n)
 		}

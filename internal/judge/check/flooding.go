@@ -20,6 +20,8 @@ type Flooding struct {
 	// Began is the moment from which the scenario's times count.
 	Began     api.Time
 	Districts []roster.Span
+	// Names has each district's, if the plan has named them.
+	Names map[roster.Span]string
 	// Flooded is the subregions that the water reaches at any time, ascending.
 	Flooded []int
 	// Surge says that the scenario has one, whose guards then apply.
@@ -35,6 +37,10 @@ func floodingOf(sc *scenario.Scenario, plan *roster.Plan) *Flooding {
 	f := &Flooding{Began: sc.Present(plan).Stamp(), Districts: scenario.Districts(plan), Flooded: sc.Flooded(plan), Surge: sc.Surge.Happens()}
 	if len(f.Flooded) == 0 || sc.Lasts > 0 {
 		return nil
+	}
+	f.Names = map[roster.Span]string{}
+	for _, d := range plan.Districts {
+		f.Names[roster.Span{First: d.Subregions[0], Last: slices.Max(d.Subregions)}] = d.Name
 	}
 	if lost := sc.SurgeEvents(plan).LostShard; lost != nil {
 		takeover := takeoverOnLAN

@@ -147,7 +147,7 @@ func (r *runner) call(ctx context.Context, calls iter.Seq[PlannedCall], out chan
 		if planned.After >= r.For || !sleepUntil(ctx, due) {
 			return
 		}
-		call, c := &planned.Call, r.clients.of(Center, n)
+		call, c := &planned.Call, r.clients.of(Center, nil, n)
 		call.Due, call.Sent, n = now().Add(-time.Since(due)), now(), n+1
 		if inFlight.Load() >= mostInFlight {
 			call.Received, call.Error = now(), "not sent: too many calls are waiting"

@@ -73,7 +73,7 @@ func (r *runner) callRoll(ctx context.Context, out chan<- arrival) {
 				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 				defer cancel()
 				x := &Exchange{Query: round[n], Due: now()}
-				reply := ask(ctx, r.clients.of(Staff, n), x)
+				reply := ask(ctx, r.clients.of(Staff, nil, n), x)
 				if reply != nil {
 					x.decode(reply.Body, new(api.Answer))
 				}

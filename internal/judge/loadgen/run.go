@@ -53,7 +53,7 @@ type Options struct {
 type runner struct {
 	Options
 	header             Header
-	clients            clients
+	clients            *clients
 	name               string
 	each, eachStreamed sync.Mutex
 	unrecordedBytes    atomic.Int64
@@ -71,7 +71,7 @@ func Run(ctx context.Context, o Options) error {
 	if o.Scope != nil {
 		own = []int{o.Scope.First}
 	}
-	status, err := clients.of(Staff, 0).Status(ctx, own...)
+	status, err := clients.of(Staff, nil, 0).Status(ctx, own...)
 	if err != nil {
 		return err
 	}
@@ -86,6 +86,9 @@ func Run(ctx context.Context, o Options) error {
 		generator = NewScopedGenerator(o.Mix, *o.Scope, o.Seed)
 	} else {
 		o.Scope = &roster.Span{Last: status.Subregions - 1}
+	}
+	if err := clients.openDesks(ctx, o, status); err != nil {
+		return err
 	}
 	generator.Narrowing(Levee{Subregions: status.Subregions, Sensors: status.Sensors, Length: status.Length})
 	if err := files.MakeCededDir(filepath.Join(o.Dir, Folder)); err != nil {
@@ -169,7 +172,7 @@ func (r *runner) send(ctx context.Context, generator *Generator, out chan<- arri
 			defer inFlight.Add(-1)
 			ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), due.Add(timeout))
 			defer cancel()
-			r.hand(Entry{Exchange: x}, ask(ctx, r.clients.of(x.Query.Asker, n), x), out)
+			r.hand(Entry{Exchange: x}, ask(ctx, r.clients.of(x.Query.Asker, x.Query.Subregions, n), x), out)
 		})
 	}
 }

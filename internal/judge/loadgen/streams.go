@@ -108,7 +108,7 @@ func (r *runner) hold(ctx context.Context, streams []Stream, out chan<- arrival)
 				ctx, cancel = context.WithDeadline(ctx, start.Add(s.At+s.For))
 				defer cancel()
 			}
-			r.follow(ctx, r.clients.of(s.Query.Asker, n), s, out)
+			r.follow(ctx, r.clients.of(s.Query.Asker, s.Query.Subregions, n), s, out)
 		})
 	}
 }

@@ -59,6 +59,7 @@ func TestHonestNodesLearnNothingOfTheScenario(t *testing.T) {
 	const start = roster.Time(1_800_000_000_000_000_000)
 	for _, name := range Builtins() {
 		got := mustLoad(t, name, Overrides{}).Config(start)
+		got.Districts = nil // the Authority draws them itself
 		if want := roster.DefaultConfig(start, 200); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s tells nodes\n%+v, not\n%+v", name, got, want)
 		}
