@@ -105,6 +105,7 @@ paths:
         - $ref: "#/components/parameters/km"
         - $ref: "#/components/parameters/gaps"
         - $ref: "#/components/parameters/require"
+        - {name: by, in: query, description: Asks for a BriefOverview., schema: {type: string, enum: [district]}}
       responses:
         "200": {$ref: "#/components/responses/Overview"}
         "409": {$ref: "#/components/responses/Overview"}
@@ -189,6 +190,7 @@ paths:
         - $ref: "#/components/parameters/require"
         - {name: format, in: query, schema: {type: string, enum: [json, csv, geojson], default: json}}
         - *coordinates
+        - {name: parts, in: query, description: "`none` leaves `subregions` empty, in JSON. The label and the census still cover them all.", schema: {type: string, enum: [none]}}
       responses:
         "200": {$ref: "#/components/responses/Latest"}
         "409": {$ref: "#/components/responses/Latest"}
@@ -300,6 +302,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/subregions"}
         - {name: by, in: query, description: "Asks for the short form, which sums the nodes up by district. It lists no stretches, and only the nodes and control processes that need attention: at most 100 nodes.", schema: {type: string, enum: [district]}}
+        - {name: only, in: query, description: "`nodes` leaves `stretches` and `districts` empty. `own` does too, and asks no other process.", schema: {type: string, enum: [nodes, own]}}
         - {$ref: "#/components/parameters/district"}
       responses:
         "200":
@@ -831,7 +834,7 @@ components:
         Levee-Degraded: {$ref: "#/components/headers/Degraded"}
         Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
         Levee-Load: {$ref: "#/components/headers/Load"}
-      content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}
+      content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Overview"}, {$ref: "#/components/schemas/BriefOverview"}]}}}
     Latest:
       description: The newest readings. The status is 409 if the label is not complete and `require=complete` was given.
       headers:
@@ -875,7 +878,7 @@ components:
       headers: *strandedHeaders
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
-        application/json: {schema: {$ref: "#/components/schemas/Overview"}}
+        application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Overview"}, {$ref: "#/components/schemas/BriefOverview"}]}}
     StrandedLatest:
       description: *stranded
       headers: *strandedHeaders
@@ -1063,6 +1066,35 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         value: {type: number}
         km: {type: number, description: Where it was taken along the levee.}
+    BriefOverview:
+      type: object
+      required: [label, watermark, from, to, started, query, network, totals, by_district]
+      properties:
+        label: {$ref: "#/components/schemas/Label"}
+        watermark: {$ref: "#/components/schemas/Time"}
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        started: {$ref: "#/components/schemas/Time"}
+        query: {$ref: "#/components/schemas/Question"}
+        network: {type: string}
+        totals: {$ref: "#/components/schemas/Totals"}
+        by_district: {type: array, items: {$ref: "#/components/schemas/DistrictSummary"}}
+    DistrictSummary:
+      description: It names subregions in runs, such as "0-249,260".
+      type: object
+      required: [district, subregions, label, labels, matches]
+      properties:
+        district: {type: string, description: It is empty for the subregions that are in none.}
+        subregions: {type: string}
+        label: {$ref: "#/components/schemas/Label"}
+        labels: {type: object, additionalProperties: {type: string}, description: The subregions with each label but complete.}
+        matches: {type: integer, description: "The readings in range, and those that may be by their band."}
+        highest: {type: number}
+        highest_in: {type: integer, description: The subregion of the highest reading.}
+        widespread: {type: string, description: Those in which a tenth or more of the slots match.}
+        silent: {type: string, description: Those with any silent slot.}
+        dark: {type: string, description: "Those that are unavailable, mostly silent, or have only retired sensors."}
+        retired: {type: string, description: Those with any retired sensor.}
     Overview:
       type: object
       required: [label, watermark, from, to, started, query, network, totals, subregions]
@@ -1262,6 +1294,7 @@ components:
       type: object
       required: [control, version, disk_free_bytes, disk_size_bytes, damaged_stores, role, now, watermark, start, clock, subregions, sensors, period_seconds, length, width, limits, stretches, districts, nodes, controls]
       properties:
+        edition: {type: integer, description: "That of the settings. The stretches, districts and map change only when it does."}
         control: {type: integer}
         version: &version {type: string, description: "That of the process's levee binary. This and the next three are empty or 0 until it has been heard."}
         disk_free_bytes: &diskFree {type: integer, description: Space left for its store.}

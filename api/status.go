@@ -31,6 +31,8 @@ type Status struct {
 	Width  float64 `json:"width"`
 	// Limits has the alarm limits of each kind.
 	Limits map[string]Limits `json:"limits"`
+	// Edition is that of the Settings. The stretches, districts and map change only when it does.
+	Edition int `json:"edition"`
 	// Stretches are the named ones.
 	Stretches Stretches `json:"stretches"`
 	Districts Districts `json:"districts"`

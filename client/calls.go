@@ -86,6 +86,17 @@ func (c *Client) Overview(ctx context.Context, q api.Query) (*api.Overview, erro
 	return o, err
 }
 
+// BriefOverview is Overview in the short form, which sums up each district.
+func (c *Client) BriefOverview(ctx context.Context, q api.Query) (*api.BriefOverview, error) {
+	params := q.Values()
+	params.Set("by", api.ByDistrict)
+	o, err := get[api.BriefOverview](ctx, c, "/v1/overview", q.Subregions, params)
+	if err == nil && q.RequireComplete && o.Label != api.Complete {
+		err = notComplete(o.Label)
+	}
+	return o, err
+}
+
 // Proof returns a signed answer with its evidence, for `levee verify`.
 func (c *Client) Proof(ctx context.Context, q api.Query) (*Reply, error) {
 	return c.do(ctx, c.balanced(q.Subregions), slowPatience, http.MethodGet, "/v1/proof?"+q.Values().Encode(), nil)

@@ -21,6 +21,10 @@ func (s *Server) latestReadings(c *call) error {
 	if err != nil {
 		return err
 	}
+	noParts, err := takeNoParts(params)
+	if err != nil {
+		return err
+	}
 	format := "json"
 	if given := params["format"]; given != nil {
 		if format = given[0]; len(given) > 1 || export.LocatedLatest(format, nil) == nil {
@@ -57,6 +61,9 @@ func (s *Server) latestReadings(c *call) error {
 	}
 	if wanted.CountGaps {
 		reply.Gaps, reply.Pending = reply.Gaps[:0], reply.Pending[:0]
+	}
+	if noParts {
+		reply.Subregions = reply.Subregions[:0]
 	}
 	c.gzip.expectText()
 	return c.writePieces(s.announce(c, &q, a), format, func(buf []byte, flush export.Flush) ([]byte, error) {

@@ -71,6 +71,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 		"200 GET /v1/alarms?limit=0&id=" + cheatAlarm, "400 GET /v1/alarms?limit=1&before=x", "200 GET /v1/actions?limit=1&only=actions", "400 GET /v1/actions?limit=1&before=x",
 		"200 GET /v1/export/readings?kind=pressure&" + twoMinutes.String(), "200 GET /v1/export/records?" + twoMinutes.String(), "400 GET /v1/export/records",
 		`200 POST /v1/notes {"comment":"go","keep":"moisture"}`, "200 GET /v1/kept/" + kept, "200 GET /v1/kept?ids=" + kept + "," + unknownKept, "404 GET /v1/kept/" + unknownKept,
+		"200 GET /v1/overview" + q + "&by=district", "200 GET /v1/latest?kind=pressure&parts=none", "200 GET /v1/status?only=own",
 		"200 GET /v1/map", "200 GET /v1/map?subregions=1-2,5&points=4", "400 GET /v1/map?subregions=99",
 		"200 GET /metrics", "200 GET /healthz", "200 GET /readyz", "200 GET /openapi.yaml",
 	} {
@@ -119,7 +120,7 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 		api.Part{}, api.Gap{}, api.Pending{}, api.Reading{}, api.Overview{}, api.Summary{}, api.Evidence{}, api.Reply{},
 		api.Status{}, api.DistrictStatus{}, api.Limits{}, api.Node{}, api.Alarms{}, api.More{}, api.Alarm{}, api.Sensors{}, api.Sensor{}, api.Actions{}, api.Action{}, api.Problem{},
 		api.Token{}, api.Tokens{}, api.TokenRequest{}, api.NewToken{}, api.Revised{}, api.Revisions{},
-		api.Map{}, api.Location{}, api.Latest{}, api.LatestPart{}, api.LastReading{}, api.Census{}, api.Place{},
+		api.BriefOverview{}, api.DistrictSummary{}, api.Map{}, api.Location{}, api.Latest{}, api.LatestPart{}, api.LastReading{}, api.Census{}, api.Place{},
 		api.Kept{}, api.KeptList{}, api.EntryCounts{}, api.KeepableAnswer{}, api.Keepable{},
 		api.Control{}, api.Webhook{}, api.WebhookSecret{}, api.Notice{},
 		api.Peak{}, api.Rate{}, api.LocalRate{}, api.Stage{}, api.Stretch{}, api.District{}, api.Rule{}, api.Rules{}, api.Series{}, api.Trend{}, api.Step{},

@@ -229,7 +229,7 @@ func (c *call) writePiecesIn(room, status int, format string, write func([]byte,
 
 func (s *Server) overview(c *call) error {
 	checkWindow := s.watchWindow()
-	q, err := s.queryOf(c)
+	q, brief, err := s.briefQueryOf(c)
 	if err != nil {
 		return err
 	}
@@ -243,6 +243,9 @@ func (s *Server) overview(c *call) error {
 		return err
 	}
 	query.Conclude(s.Plan, q.Query, a)
+	if brief {
+		return c.writeJSON(s.announce(c, &q, a), s.briefOverview(summarise(a)))
+	}
 	c.gzip.expectText()
 	return c.writePieces(s.announce(c, &q, a), "json", func(buf []byte, flush export.Flush) ([]byte, error) {
 		return export.OverviewJSON(buf, summarise(a), flush)

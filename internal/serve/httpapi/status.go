@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"net/http"
+	"net/url"
 	"slices"
 
 	"example.com/levee/api"
@@ -10,7 +11,7 @@ import (
 )
 
 func (s *Server) status(c *call) error {
-	params, err := c.only("subregions", "by")
+	params, err := c.only("subregions", "by", "only")
 	if err != nil {
 		return err
 	}
@@ -20,6 +21,9 @@ func (s *Server) status(c *call) error {
 	}
 	subregions, err := s.subregions(params)
 	if err != nil {
+		return err
+	}
+	if subregions, err = s.narrowStatus(params, subregions); err != nil {
 		return err
 	}
 	found, err := s.surveyOf(c, surveyQuery{subregions, brief})
@@ -45,6 +49,9 @@ func (s *Server) status(c *call) error {
 	}
 	for kind := range roster.Kind(roster.Kinds) {
 		status.Limits[kind.String()] = plan.Scales[kind].Normal.Limits()
+	}
+	if status.Edition = plan.InForce().Edition(); brief || params.Has("only") {
+		status.Stretches, status.Districts = api.Stretches{}, api.Districts{}
 	}
 	if brief {
 		s.shorten(&status, subregions)
@@ -73,5 +80,17 @@ func (s *Server) shorten(status *api.Status, subregions []int) {
 		status.ControlStates[control.State]++
 	}
 	status.Controls = slices.DeleteFunc(status.Controls, func(c api.Control) bool { return !c.NeedsAttention() })
-	status.Nodes, status.Stretches = status.Nodes[:min(len(status.Nodes), api.MostUnwell)], api.Stretches{}
+	status.Nodes = status.Nodes[:min(len(status.Nodes), api.MostUnwell)]
+}
+
+// narrowStatus reads the parameter "only", by which a page that asks twice a second leaves out the names of a
+// country's places. With only=own it asks about one subregion of this process's shard, so no other can delay it.
+func (s *Server) narrowStatus(params url.Values, subregions []int) ([]int, error) {
+	switch only := params.Get("only"); {
+	case !params.Has("only"), only == "nodes":
+		return subregions, nil
+	case only == "own":
+		return []int{s.Plan.Owned(s.Index).First}, nil
+	}
+	return nil, problem(http.StatusBadRequest, "only=%s: use nodes or own, or leave it out", params.Get("only"))
 }
