@@ -167,6 +167,8 @@ type request struct {
 	body                 []byte
 	stream, action       bool
 	lastEventID          string
+	// flowing, if set, is a body that is sent as it comes.
+	flowing io.Reader
 	// slow is set for one that is so by nature.
 	slow bool
 	// unread, if set, has the body of a long answer left to be read until this ends.
@@ -375,6 +377,9 @@ func (c *Client) send(ctx context.Context, base string, r request) (*http.Respon
 	req, err := http.NewRequestWithContext(ctx, method, base+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
+	}
+	if r.flowing != nil {
+		req.Body, req.GetBody, req.ContentLength = io.NopCloser(r.flowing), nil, -1
 	}
 	if form != "" {
 		req.Header.Set("Content-Type", api.FormContentType)

@@ -191,11 +191,8 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 	for s := range l.paged.All {
 		sub := l.subregion(s)
 		sub.pages, sub.shelves = map[roster.Period]*page{}, new([shelvedBlocks]shelf)
-		sub.places = &excerpt.Places{Subregion: s}
+		sub.places = excerpt.PlacesOf(plan, s)
 		sub.km, sub.ratings, sub.newest = &sub.places.KM, new([roster.Kinds]ratings), new([roster.Kinds]newest)
-		for x := range sub.km {
-			sub.km[x] = plan.KM(s, uint8(x))
-		}
 		if blob := d.Get(key(tableSubregion, s)); blob != nil {
 			if err := codec.DecodeOwn(blob, &sub.saved); err != nil {
 				return nil, fmt.Errorf("the ledger of subregion %d is damaged: %w", s, err)

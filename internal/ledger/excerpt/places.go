@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
 )
 
 // Places is what the rows of one subregion have in common. Its exported fields never change.
@@ -14,6 +15,15 @@ type Places struct {
 
 	written sync.Once
 	texts   *[256]KMText
+}
+
+// PlacesOf returns those of a subregion.
+func PlacesOf(plan *roster.Plan, subregion int) *Places {
+	p := &Places{Subregion: subregion}
+	for x := range p.KM {
+		p.KM[x] = plan.KM(subregion, uint8(x))
+	}
+	return p
 }
 
 // KMText is a position as an answer spells it. The last byte has its length.

@@ -23,6 +23,8 @@ type Query struct {
 	Subregions          []int
 	Filter              Filter
 	From, To, Watermark roster.Time
+	// All says that the asker named no subregions, and so means all that the network has.
+	All bool `json:",omitempty"`
 	// Sliding says that a window of the same length which ends a little later would do as well.
 	Sliding bool `json:",omitempty"`
 	// AllGaps also lists missing readings whose band proves them out of range.
@@ -113,7 +115,7 @@ func Resolve(plan *roster.Plan, q api.Query, now, watermark roster.Time) (Query,
 	}
 	return Query{
 		Filter: Filter{Sensors: q.Sensors, KM: q.KM},
-		Kind:   kind, Values: values, Started: plan.Start, Subregions: subregions, Bordering: Bordering(plan, subregions), AllGaps: q.AllGaps,
+		Kind:   kind, Values: values, Started: plan.Start, Subregions: subregions, Bordering: Bordering(plan, subregions), All: len(q.Subregions) == 0, AllGaps: q.AllGaps,
 		From: Instant(q.From), To: Instant(q.To), Watermark: Instant(watermark.Stamp()),
 	}, nil
 }

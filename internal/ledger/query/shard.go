@@ -29,7 +29,7 @@ func Split(plan *roster.Plan, subregions []int) (shares []ShardSplit) {
 // is not about exactly the share's subregions, makes those unavailable and costs
 // no others. detail then says more about why, if anything is known.
 func (s ShardSplit) Merge(whole, reply *api.Answer, detail string) {
-	if reply != nil && slices.EqualFunc(reply.Subregions, s.Subregions, func(p api.Part, n int) bool { return p.Subregion == n }) {
+	if reply != nil && s.Matches(reply) {
 		Append(whole, reply)
 		return
 	}
@@ -37,6 +37,11 @@ func (s ShardSplit) Merge(whole, reply *api.Answer, detail string) {
 	for _, n := range s.Subregions {
 		whole.Subregions = append(whole.Subregions, api.Part{Subregion: n, Label: api.Unavailable, Reason: s.unanswered(detail)})
 	}
+}
+
+// Matches reports whether a reply is about exactly the share's subregions.
+func (s ShardSplit) Matches(reply *api.Answer) bool {
+	return slices.EqualFunc(reply.Subregions, s.Subregions, func(p api.Part, n int) bool { return p.Subregion == n })
 }
 
 const noShard = "no control process of shard "

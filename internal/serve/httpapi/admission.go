@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"errors"
 	"net"
 	"net/http"
 	"net/url"
@@ -97,9 +96,6 @@ func overloadProblem(r *admit.Refusal) *api.Problem {
 	p.Type = api.OverloadProblem
 	return p
 }
-
-// refusedHere reports whether an error is of this process's own gate.
-func refusedHere(err error) bool { return errors.As(err, new(*admit.Refusal)) }
 
 // overloadIn returns the refusal, if any replica that was asked gave one for overload.
 func overloadIn(err error) *api.Problem {

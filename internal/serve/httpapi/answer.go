@@ -1,28 +1,20 @@
 package httpapi
 
 import (
-	"cmp"
-	"iter"
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/ledger/sheet"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/shard/clock"
 	"example.com/levee/internal/shard/control"
 )
-
-// shardQuery is a query about one shard's subregions. It carries the window
-// and watermark of the process that took the request, so all parts agree.
-type shardQuery struct {
-	query.Query
-	MaxEntries int
-}
 
 // checkOwned refuses a query that another process should not have sent here.
 func (s *Server) checkOwned(q *query.Query) error { return s.checkShare(q, true) }
@@ -35,39 +27,35 @@ func (s *Server) checkShare(q *query.Query, knowsTime bool) error {
 	return s.owns(q.Subregions...)
 }
 
-var shardAnswer = shardCall[shardQuery, parts]{"answer", func(s *Server, c *call, q shardQuery) (parts, error) {
+// answerShare is the question for this shard's parts of an answer.
+func answerShare(s *Server, c *call, body []byte) ([]byte, error) {
+	var q join.Share
+	if err := codec.DecodeOwn(body, &q); err != nil {
+		return nil, badRequest(err)
+	}
 	if err := s.checkShare(&q.Query, c.clockTrouble == nil); err != nil {
-		return parts{}, err
+		return nil, err
 	}
 	if _, err := s.expect(c, &q.Query); err != nil {
-		return parts{}, err
+		return nil, err
 	}
-	defer c.permit.Rest()
-	pending, err := s.await(c, q.Query)
-	if err != nil {
-		return parts{}, err
+	if c.clockTrouble == nil {
+		q.Settle(func(q *query.Query) roster.Time { return s.Node.WatermarkFor(s.Now(), q) })
 	}
-	a, err := s.share(c, pending, q)
-	return parts{answer: a}, err
-}}
-
-// share is gatherParts for another process, and sets the headers by which that chooses between replicas.
-func (s *Server) share(c *call, pending *control.PendingQuery, q shardQuery) (*api.Answer, error) {
-	a, err := s.gatherParts(c, pending, q.Query, nil, min(q.MaxEntries, maxEntries))
+	rows := excerptLists.Get().(*excerpt.List)
+	defer recycleList(rows)
+	a, err := s.gather(c, q.Query, rows, min(q.MaxEntries, maxEntries))
 	if err != nil {
 		return nil, err
 	}
+	defer recycle(a)
 	if c.clockTrouble != nil && slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return p.Label != api.Unavailable }) {
 		return nil, c.clockTrouble // it has been put right since, but nothing has checked the query's dates
 	}
-	c.header().Set(api.LabelHeader, string(a.Label.Worse(api.Label(c.header().Get(api.LabelHeader)))))
 	s.markDegraded(c, a)
 	a.Sheets = sheet.Abridge(a.Sheets, q.Held)
-	return a, nil
+	return join.AppendPacked(nil, a, rows), nil
 }
-
-// slowestSplit is how many times its expected cost another shard may take, as for a flood.
-const slowestSplit = 100
 
 // answer answers a query about any subregions. It returns holding a core.
 func (s *Server) answer(c *call, q query.Query) (*api.Answer, error) {
@@ -81,133 +69,14 @@ func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List, lim
 		return nil, err
 	}
 	if s.ownsAll(q.Subregions) {
-		s.date(c, &q)
+		s.dateOwn(&q)
 		return s.gather(c, q, shared, limit)
 	}
-	dated, earliest := false, q.Watermark
-	ask := func(again query.Query) (*api.Answer, error) {
-		if q.Sparing = again.Sparing; !dated {
-			if dated = true; s.mayBatch(&q, cost) && !c.client.Essential { // a batch is refused as a whole
-				return s.answerBatched(c, &q, limit)
-			}
-			s.date(c, &q)
-		}
-		return s.answerAcross(c, q, cost, limit)
-	}
-	a, err := query.Settle(s.Plan, q, ask)
-	if err != nil || !s.hasty(a, earliest) {
-		return a, err
-	}
-	q.Watermark = earliest
-	return query.Settle(s.Plan, q, ask)
-}
-
-// answerAcross merges the answers of the query's shards.
-func (s *Server) answerAcross(c *call, q query.Query, cost time.Duration, limit int) (*api.Answer, error) {
-	shares := shardAnswer.across(s, c, q.Subregions, s.peers.patience+slowestSplit*cost, func(subregions []int) shardQuery {
-		return s.shareOf(q, subregions, limit)
-	})
-	defer func() {
-		for _, sh := range shares {
-			sh.out.release()
-		}
-	}()
-	if i := slices.IndexFunc(shares, func(sh splitCall[parts]) bool { return refusedHere(sh.err) }); i >= 0 {
-		return nil, shares[i].err
-	}
-	if err := c.permit.Work(c.Context()); err != nil {
+	a := emptyAnswer(&q)
+	if err := s.joiner(c, cost).Answer(q, join.Limits{Answer: limit, Replies: s.maxEntries}, a, shared); err != nil {
 		return nil, err
 	}
-	return s.mergeAll(c, &q, 0, limit, slices.Values(shares))
-}
-
-// shareOf is partOf with a size limit of its own, since a reply is read before it can be charged to the client.
-// All the shards' limits add up to no more than one answer's.
-func (s *Server) shareOf(q query.Query, subregions []int, limit int) shardQuery {
-	share := shardQuery{s.partOf(q, subregions), min(limit, s.maxEntries*len(subregions)/len(q.Subregions))}
-	first, _ := slices.BinarySearch(q.Bordering, subregions[0])
-	end, _ := slices.BinarySearch(q.Bordering, subregions[len(subregions)-1]+1)
-	share.Bordering = q.Bordering[first:end]
-	return share
-}
-
-// mergeAll joins the shards' answers, which have at least so many rows. The caller holds a core.
-func (s *Server) mergeAll(c *call, q *query.Query, rows, limit int, shares iter.Seq[splitCall[parts]]) (*api.Answer, error) {
-	a := emptyAnswer(q)
-	a.Readings = slices.Grow(a.Readings, rows)
-	for sh := range shares {
-		if err := s.unpackInto(a, c, q, sh, limit); err != nil {
-			return nil, err
-		}
-		if err := cmp.Or(checkEntries(a, limit), hold(c, footprint(a))); err != nil {
-			return nil, err
-		}
-	}
-	// A shard that did not answer has not said this, and a stream's labels do not list a part once it is complete.
-	for i := range a.Subregions {
-		a.Subregions[i].Started = cmp.Or(a.Subregions[i].Started, query.StartedAfter(s.Plan, a.Subregions[i].Subregion, q.From))
-	}
 	return a, nil
-}
-
-// unpackInto adds a shard's parts to an answer, and ends their own charge.
-func (s *Server) unpackInto(a *api.Answer, c *call, q *query.Query, sh splitCall[parts], limit int) error {
-	defer sh.out.release()
-	if p := asProblem(sh.err); p != nil && p.Type == api.TooManyProblem {
-		if err := s.askForMore(c, q, &sh, limit-len(a.Readings)-len(a.Gaps)); err != nil {
-			return err
-		}
-	}
-	unpacked := splitCall[*api.Answer]{ShardSplit: sh.ShardSplit, err: s.excuseStraggler(sh.Shard, sh.err, q.Subregions)}
-	if sh.err == nil {
-		unpacked.out, unpacked.err = sh.out.unpack(q)
-	}
-	return s.merge(a, unpacked)
-}
-
-// askForMore asks a shard again that had too much for its share, if the answer has more room than that. A storm's gaps lie in a few
-// shards. They are asked one at a time, so that no more than the room is ever unaccounted for. The caller holds a core.
-func (s *Server) askForMore(c *call, q *query.Query, sh *splitCall[parts], room int) error {
-	share := s.shareOf(*q, sh.Subregions, room)
-	if share.MaxEntries == room {
-		return nil
-	}
-	share.MaxEntries = room
-	c.permit.Rest()
-	*sh = shardAnswer.across(s, c, sh.Subregions, s.peers.patience+slowestSplit*s.costOf(q), func([]int) shardQuery { return share })[0]
-	return c.permit.Work(c.Context())
-}
-
-// merge appends a shard's parts.
-func (s *Server) merge(a *api.Answer, sh splitCall[*api.Answer]) error {
-	if sh.err == nil && sh.out != nil {
-		sh.Merge(a, sh.out, "")
-		recycle(sh.out)
-		return nil
-	}
-	detail, err := s.shardFailure(sh.Shard, sh.err)
-	if err == nil {
-		sh.Merge(a, nil, detail)
-	}
-	return err
-}
-
-// shardFailure returns what is known of why a shard failed, or an error if that fails
-// the request. A shard that is out of reach costs only its own subregions; one
-// that refuses the query refuses it for all, so that load changes no label.
-func (s *Server) shardFailure(shard int, failure error) (detail string, err error) {
-	switch p := asProblem(failure); {
-	case shard == s.shard || refusedHere(failure):
-		return "", failure
-	case overloadIn(failure) != nil:
-		return "", overloadIn(failure)
-	case p == nil:
-		return "", nil
-	case p.Status == http.StatusBadRequest:
-		return "", p
-	default:
-		return p.Detail, nil
-	}
 }
 
 // await returns once the query's storage nodes have replied or missed their
@@ -238,11 +107,6 @@ func (s *Server) gather(c *call, q query.Query, shared *excerpt.List, limit int)
 	if err != nil {
 		return nil, err
 	}
-	return s.gatherParts(c, pending, q, shared, limit)
-}
-
-// gatherParts is gather for a query that is ready, and has a core.
-func (s *Server) gatherParts(c *call, pending *control.PendingQuery, q query.Query, shared *excerpt.List, limit int) (*api.Answer, error) {
 	if pending = pending.Together(); s.costOf(&q) >= longCost {
 		return s.gatherLong(c, pending, q, limit)
 	}
@@ -256,7 +120,7 @@ func (s *Server) gatherParts(c *call, pending *control.PendingQuery, q query.Que
 			}
 			held = bytes
 		}
-		if len(a.Readings)+len(a.Gaps)+len(shared.Cuts())+asEntries(shared.Len()) > limit {
+		if join.Entries(a, shared) > limit {
 			return tooMany(limit)
 		}
 		if !c.permit.TurnOver() {

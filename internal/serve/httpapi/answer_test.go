@@ -2,9 +2,7 @@ package httpapi
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -15,9 +13,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"example.com/levee/api"
+	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/admit"
 )
@@ -66,53 +65,16 @@ func TestAShardRefusesAQueryThatItCannotStandBy(t *testing.T) {
 	} {
 		q := sound
 		spoil(&q)
-		c := callWith(t.Context(), plenty)
-		c.Body = io.NopCloser(strings.NewReader(string(must(json.Marshal(q)))))
-		if statusOf(shardWatermark.route().serve(s, c)) < http.StatusBadRequest {
+		if _, err := offerWatermark(s, callWith(t.Context(), plenty), codec.Encode(&q)); statusOf(err) < http.StatusBadRequest {
 			t.Errorf("%s is answered", name)
 		}
-	}
-	c := callWith(t.Context(), plenty)
-	c.Body = io.NopCloser(strings.NewReader(`{"Subregions":[0],"To":1,"Novel":1}`))
-	if statusOf(shardWatermark.route().serve(s, c)) != http.StatusBadRequest {
-		t.Error("a query is answered without a term that this version lacks")
 	}
 	gone, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, whole := s.answer(callWith(gone, plenty), sound)
-	_, share := shardAnswer.run(s, callWith(gone, plenty), shardQuery{Query: sound})
+	_, share := answerShare(s, callWith(gone, plenty), codec.Encode(&join.Share{Query: sound}))
 	if !errors.Is(whole, context.Canceled) || !errors.Is(share, context.Canceled) { // so neither was refused
 		t.Errorf("ten years give %v and %v", whole, share)
-	}
-}
-
-func TestWhichFailuresOfAShardCostOnlyItsOwnParts(t *testing.T) {
-	t.Parallel()
-	s, lost := &Server{}, errors.New("no route")
-	complete := func() *api.Answer {
-		return &api.Answer{Label: api.Complete, Subregions: []api.Part{{Subregion: 4, Label: api.Complete}}}
-	}
-	for name, tc := range map[string]struct {
-		shard int
-		reply *api.Answer
-		err   error
-		// reason is how that of the unavailable part ends. Without one the request fails.
-		reason string
-	}{
-		"out of reach":       {1, nil, lost, "answered"},
-		"a reply of null":    {1, nil, nil, "answered"},
-		"a reply half read":  {1, complete(), lost, "answered"},
-		"catching up":        {1, nil, problem(http.StatusServiceUnavailable, "not yet"), "not yet"},
-		"too large a query":  {1, nil, problem(http.StatusBadRequest, "too much"), ""},
-		"overloaded":         {1, nil, overloadProblem(admit.ErrBusy), ""},
-		"this shard's fault": {0, nil, lost, ""},
-	} {
-		a := new(query.Query).EmptyAnswer()
-		err := s.merge(a, splitCall[*api.Answer]{query.ShardSplit{Shard: tc.shard, Subregions: []int{4}}, tc.reply, tc.err})
-		if tc.reason == "" && (err == nil || len(a.Subregions) > 0) ||
-			tc.reason != "" && (err != nil || a.Label != api.Unavailable || !strings.HasSuffix(a.Subregions[0].Reason, tc.reason)) {
-			t.Errorf("%s: got %+v, %v", name, a, err)
-		}
 	}
 }
 
@@ -126,17 +88,14 @@ func (c *counter) Inc() { c.n.Add(1) }
 
 func TestCallsToAnotherShard(t *testing.T) {
 	t.Parallel()
-	const theirs = roster.Time(5000 * time.Second)
 	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var q query.Query
-		w.Header().Set(api.RoundTripHeader, "1000")
-		switch name := strings.TrimPrefix(r.URL.Path, shardPrefix); {
-		case name == "missing":
+		_ = http.NewResponseController(w).EnableFullDuplex() // or the reply to a link would wait for the end of its request
+		w.Header().Set("Connection", "close")
+		switch strings.TrimPrefix(r.URL.Path, shardPrefix) {
+		case "missing":
 			w.WriteHeader(http.StatusNotFound)
-		case name == "broken":
+		case "broken":
 			w.WriteHeader(http.StatusInternalServerError)
-		case name == "watermark" && json.NewDecoder(r.Body).Decode(&q) == nil && slices.Equal(q.Subregions, []int{4}):
-			_ = json.NewEncoder(w).Encode(theirs)
 		}
 	}))
 	defer other.Close()
@@ -151,20 +110,6 @@ func TestCallsToAnotherShard(t *testing.T) {
 	}
 	if all, unreachable, _ := collectNoting(s, c, shardCall[[]int, []int]{name: "missing"}, []int{4}); all == nil || len(unreachable) != 1 || failures.n.Load() != 3 {
 		t.Errorf("got %v, with %v out of reach, and %d failures are counted", all, unreachable, failures.n.Load())
-	}
-
-	q := query.Query{Subregions: []int{3, 4}, To: start, Watermark: theirs + 1}
-	w.eventually("the least of the shards' watermarks is taken", func() bool { return s.watermarkFor(c, &q) == theirs })
-
-	// Only a call that may wait for storage nodes is given their round trips, which here are all the time that it has.
-	s.peers.patience, q.Subregions = 3, []int{4}
-	ask := func(patience time.Duration) error {
-		_, err := shardWatermark.on(s, c, 1, patience, q)
-		return err
-	}
-	w.eventually("a far shard is waited for", func() bool { return ask(s.peers.patience) == nil })
-	if ask(0) == nil {
-		t.Error("a call with no time is answered")
 	}
 }
 

@@ -40,9 +40,6 @@ func (c *call) readJSONWithin(patience time.Duration, limit int64, v any) error 
 	if err != nil {
 		return err
 	}
-	if b, ok := v.(*batch); ok {
-		return b.read(body)
-	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(v); err != nil && !errors.Is(err, io.EOF) {

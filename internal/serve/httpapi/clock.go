@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/shard/clock"
 	"example.com/levee/internal/shard/control"
@@ -17,7 +18,7 @@ import (
 var servedOnWrongClock = map[string]bool{
 	"/v1/status": true, consoleStatusPath: true, "/v1/alarms": true, "/v1/actions": true, "/v1/kept": true, "/v1/kept/{id}": true,
 	shardPrefix + "records": true, shardPrefix + "news": true, shardPrefix + "alarm-action": true,
-	shardPrefix + "answer": true, shardPrefix + "answers": true, shardPrefix + "trends": true,
+	shardPrefix + join.AnswerKind: true, shardPrefix + join.TrendsKind: true,
 }
 
 // refuseOnWrongClock refuses a request that a wrong clock could spoil, so that the

@@ -1,13 +1,12 @@
 package httpapi
 
 import (
-	"net/http"
 	"reflect"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/ledger"
-	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/serve/export"
 )
@@ -55,24 +54,7 @@ func (s *Server) expect(c *call, q *query.Query) (time.Duration, error) {
 	return cost, s.admit(c, cost)
 }
 
-func tooMany(limit int) error {
-	p := problem(http.StatusBadRequest, "the answer would have to keep more than %d gaps and readings in memory: ask for a narrower range of values, a shorter window or fewer subregions", limit)
-	p.Type = api.TooManyProblem
-	return p
-}
-
-// asEntries returns how many readings take the memory of so many rows on an excerpt.List.
-func asEntries(listed int) int {
-	const readingBytes = 40
-	return (listed*excerpt.RowBytes + readingBytes - 1) / readingBytes
-}
-
-func checkEntries(a *api.Answer, limit int) error {
-	if len(a.Readings)+len(a.Gaps) > limit {
-		return tooMany(limit)
-	}
-	return nil
-}
+func tooMany(limit int) error { return join.TooMany(limit) }
 
 // hold counts an answer's bytes, and a piece of its text, against the client's share of memory.
 func hold(c *call, bytes int64) error {

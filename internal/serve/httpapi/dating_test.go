@@ -36,7 +36,7 @@ func TestAnotherShardRefusesAWindowFromAClockThatHasStoppedOrCreptAhead(t *testi
 	w := newWorld(t, settled)
 	q := must(w.servers[0].resolve(alarming(7, 7)))
 	for behind, refused := range map[time.Duration]bool{0: false, time.Minute: true, -2 * time.Second: false, -time.Minute: true} {
-		part := w.servers[0].partOf(q, q.Subregions)
+		part := w.servers[0].joiner(&call{}, 0).PartOf(q, q.Subregions)
 		part.Sent = part.Sent.Add(-behind)
 		if err := w.servers[2].checkOwned(&part); (err != nil) != refused {
 			t.Errorf("%v behind: %v", behind, err)

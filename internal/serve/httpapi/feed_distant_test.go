@@ -1,22 +1,40 @@
 package httpapi
 
 import (
+	"context"
+	"io"
 	"net/http"
-	"net/http/httptest"
-	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/gateway"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/serve/frames"
 )
+
+// distantShard is a second from its storage nodes.
+type distantShard struct{}
+
+func (distantShard) Pulse() *message.Pulse { return &message.Pulse{RoundTrip: time.Second} }
+
+func (distantShard) Answer(context.Context, *message.Question, func(message.Head, []byte)) *api.Problem {
+	return problem(http.StatusNotFound, "it has nothing")
+}
+
+// standIn has a server's questions go to something else than the control processes.
+func (w *world) standIn(s *Server, shardAt func(control int) frames.Shard) {
+	s.fan = frames.NewGateway(gateway.Options{Replicas: s.replicasToAsk, Deadline: w.plan.Deadline}, func(ctx context.Context, control int, down io.Reader) (io.ReadCloser, error) {
+		return frames.Loop(ctx, shardAt(control), down), nil
+	}, s.Log)
+}
 
 func TestAStreamsRoundMayWaitForAnotherShardsDistantNode(t *testing.T) {
 	t.Parallel()
-	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(api.RoundTripHeader, "1000") }))
-	defer other.Close()
-	w := newWorld(t, 0, func(o *Options) { o.Controls = slices.Repeat([]string{other.URL}, 4) })
+	w := newWorld(t, 0)
 	s := w.servers[0]
-	must(s.peers.clients().byShard[1].post(t.Context(), "/shard/answers", nil))
+	w.standIn(s, func(int) frames.Shard { return distantShard{} })
+	collectNoting(s, callWith(t.Context(), plenty), shardMaintenance, []int{7})
 
 	// Only after a slow call may a round take as long as a query waits for that shard.
 	longest := s.peers.patience + storageTrips*time.Second - w.plan.Deadline
@@ -30,10 +48,8 @@ func TestAStreamsRoundMayWaitForAnotherShardsDistantNode(t *testing.T) {
 		{distant, 2 * time.Second, false, true}, {distant, 3 * time.Second, false, false}, {0, 2 * time.Second, false, false},
 		{distant, longest, true, true}, {distant, longest + time.Second, true, false}, {0, 2 * time.Second, true, false},
 	} {
-		if shard, call := s.peers.clients().byShard[1], (&peerCall{giveUp: func(error) {}}); c.slow {
-			shard.begin(call)
-			shard.calls[call] = true
-			shard.end(call)
+		if c.slow {
+			s.slowShards.note(1)
 		}
 		a := &api.Answer{To: s.Now().Add(-w.plan.Deadline - c.beyond).Stamp(), Subregions: []api.Part{{Subregion: c.subregion}}}
 		if err := f.checkFresh(a); (err == nil) != c.fresh {

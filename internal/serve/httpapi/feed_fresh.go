@@ -31,13 +31,13 @@ func (f *feed) checkFresh(a *api.Answer) error {
 
 // freshFor returns how much longer a round's answer may be given a label. That is negative if it is too old already.
 func (s *Server) freshFor(a *api.Answer) time.Duration {
-	trip := s.peers.roundTrip()
+	trip := s.fan.RoundTrip()
 	longest := s.peers.patience + storageTrips*trip
 	wait, shard := s.Plan.Deadline+2*s.Node.RoundTrip(), s.shard
 	for _, p := range a.Subregions {
 		if of := s.Plan.ShardOf(p.Subregion); of != shard && of != s.shard {
 			shard, wait = of, max(wait, s.Plan.Deadline+2*trip)
-			if query.Unanswered(p) || s.peers.clients().byShard[of].slowWithin(longest) {
+			if query.Unanswered(p) || s.slowShards.within(of, longest) {
 				wait = max(wait, longest) // or one shard's trouble would cost every label
 			}
 		}
@@ -57,7 +57,7 @@ func (s *Server) staleAt(a *api.Answer) time.Time {
 // distance returns the round trip to the furthest storage node, as far as the links explain it. A process that is
 // overloaded reads its replies late, and would take its own delay for distance just when its labels are stale.
 func (s *Server) distance() time.Duration {
-	return s.feeds.trips.note(time.Now(), max(s.Node.RoundTrip(), s.peers.roundTrip()))
+	return s.feeds.trips.note(time.Now(), max(s.Node.RoundTrip(), s.fan.RoundTrip()))
 }
 
 // recentLeast is the least of the durations that it was given in the last one or two spells.

@@ -36,11 +36,14 @@ type joined struct {
 // feedsInStep is about the most feeds whose rounds begin together. More would hold other queries up.
 const feedsInStep = 64
 
+// A query about no more than fewShards is not worth keeping in step with those of other processes.
+const fewShards = 3
+
 // untilNextRound has feeds keep in step by the clock, so that their rounds share probes. Those of a wide network's
 // whole levee are all in one step, at every process, so that they share batches too.
 func (f *feed) untilNextRound() time.Duration {
 	step := query.AskEvery
-	if len(f.resolved.Subregions) <= (wideFrom-1)*f.feeds.server.Plan.ShardSize {
+	if len(f.resolved.Subregions) <= fewShards*f.feeds.server.Plan.ShardSize {
 		step >>= bits.Len64(uint64(f.feeds.running.Load() / feedsInStep))
 	}
 	return query.AskEvery - time.Duration(time.Now().UnixNano())%step
@@ -93,7 +96,7 @@ func (f *feed) ask(c *call, r *round) (err error) {
 		return err
 	}
 	defer r.permit.Rest()
-	c.permit, c.getsSheets = r.permit, true
+	c.permit = r.permit
 	q.Sliding, q.Sheets = f.query.Last != 0, true
 	if !s.ownsAll(q.Subregions) {
 		q.Held = sheet.MarksOf(r.held)

@@ -298,7 +298,15 @@ func newWorldWith(t testing.TB, config roster.Config, age time.Duration, adjust 
 		web.Start()
 		t.Cleanup(web.Close)
 	}
+	t.Cleanup(w.closeLinks)
 	return w
+}
+
+// closeLinks comes before the web servers are closed, which wait for every request.
+func (w *world) closeLinks() {
+	for _, s := range w.servers {
+		s.Close()
+	}
 }
 
 func (w *world) openControl(i, restarts int) *control.Node {

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/export"
 )
@@ -166,9 +168,17 @@ func eachRows[T any](s *Server, c *call, helpers int, rows *query.Rows, convert 
 }
 
 func readSlice[T any](s *Server, c *call, slice query.Slice, convert func([]api.Reading) (T, error)) (r sliceRead[T], err error) {
-	found := slice.EmptyAnswer()
-	if !slice.Empty() {
-		found, err = shardRows.on(s, c, s.Plan.ShardOf(slice.Subregions[0]), writePatience, slice.Query)
+	found := slice.EmptyAnswerIn(pieceAnswers.Get().(*api.Answer))
+	defer pieceAnswers.Put(found)
+	switch {
+	case slice.Empty():
+		found.Watermark = found.To
+	case s.ownsAll(slice.Subregions):
+		err = s.ownRows(c, slice.Query, found)
+	default:
+		j := s.joiner(c, 0)
+		j.Patience = writePatience
+		err = j.Rows(slice.Query, found)
 	}
 	if err == nil {
 		err = c.permit.Work(c.Context())
@@ -176,8 +186,7 @@ func readSlice[T any](s *Server, c *call, slice query.Slice, convert func([]api.
 	if err != nil {
 		return r, err
 	}
-	defer pieceAnswers.Put(found)
-	r = sliceRead[T]{Slice: slice, reached: query.Instant(found.To)}
+	r = sliceRead[T]{Slice: slice, reached: query.Instant(found.Watermark)}
 	rows := slice.Keep(found.Readings, r.reached)
 	r.made, err = convert(rows)
 	r.rows = len(rows)
@@ -187,13 +196,26 @@ func readSlice[T any](s *Server, c *call, slice query.Slice, convert func([]api.
 // pieceAnswers are kept apart from the others, whose clients would be charged for their room.
 var pieceAnswers = sync.Pool{New: func() any { return new(api.Answer) }}
 
-// shardRows returns the first rows of one subregion, and in To how far they go. It vouches for nothing, so it needs no probe.
-var shardRows = shardCall[query.Query, *api.Answer]{"rows", func(s *Server, c *call, q query.Query) (*api.Answer, error) {
-	if err := cmp.Or(s.checkShare(&q, false), c.permit.Work(c.Context())); err != nil {
+// answerRows is the question for the first rows of one subregion.
+func answerRows(s *Server, c *call, body []byte) ([]byte, error) {
+	var q query.Query
+	if err := codec.DecodeOwn(body, &q); err != nil {
+		return nil, badRequest(err)
+	}
+	a := pieceAnswers.Get().(*api.Answer)
+	defer pieceAnswers.Put(a)
+	if err := s.ownRows(c, q, a); err != nil {
 		return nil, err
 	}
-	a := q.EmptyAnswerIn(pieceAnswers.Get().(*api.Answer))
-	rows, reached := s.Node.AppendRows(a.Readings, q, 2*s.pieceRows)
-	a.Label, a.Readings, a.To = api.Unavailable, rows, reached.Stamp()
-	return a, nil
-}}
+	return join.AppendPacked(nil, a, nil), nil
+}
+
+// ownRows is join.Joiner.Rows for one of this shard's subregions. It vouches for nothing, so it needs no probe.
+func (s *Server) ownRows(c *call, q query.Query, a *api.Answer) error {
+	if err := cmp.Or(s.checkShare(&q, false), c.permit.Work(c.Context())); err != nil {
+		return err
+	}
+	rows, reached := s.Node.AppendRows(q.EmptyAnswerIn(a).Readings, q, 2*s.pieceRows)
+	a.Label, a.Readings, a.Watermark = api.Unavailable, rows, reached.Stamp()
+	return nil
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/serve/export"
 )
@@ -66,9 +67,8 @@ func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) e
 
 // stepsOf returns those of one piece of a trend.
 func (s *Server) stepsOf(c *call, q query.Series, head *api.Trend) ([]api.Step, error) {
-	q.Unchecked = s.Node.Unchecked(s.Now())
 	found, err := s.trendsOf(c, q)
-	if errors.Is(err, errHasty) { // the watermark has been sent, so it is too late to ask again
+	if errors.Is(err, join.ErrHasty) { // the watermark has been sent, so it is too late to ask again
 		return nil, fmt.Errorf("subregion %d is no longer accounted for up to the watermark", head.Subregion)
 	}
 	if err != nil {

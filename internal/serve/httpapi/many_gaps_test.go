@@ -3,11 +3,13 @@ package httpapi
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/platform/known"
+	"example.com/levee/internal/proto/codec"
 )
 
 // Only subregion 6 has these sensors, and its shard's share of the limit is one seventh.
@@ -52,12 +54,18 @@ func TestKnownIssueAnAnswerWithTooManyGapsIsRefused(t *testing.T) {
 
 func TestShardsMaySendNoMoreAtOnceThanAnAnswerCanKeep(t *testing.T) {
 	t.Parallel()
-	s := newWorldOf(t, 4, settled).servers[0]
-	q, total := must(s.resolve(alarming(0, 7))), 0
-	for _, sh := range query.Split(s.Plan, q.Subregions) {
-		total += s.shareOf(q, sh.Subregions, s.maxEntries).MaxEntries
+	w, total := newWorldOf(t, 4, settled), atomic.Int64{}
+	for _, s := range w.servers {
+		s.questions[join.AnswerKind] = func(s *Server, c *call, body []byte) ([]byte, error) {
+			var share join.Share
+			_ = codec.Decode(body, &share)
+			total.Add(int64(share.MaxEntries))
+			return answerShare(s, c, body)
+		}
 	}
-	if total > s.maxEntries {
+	s := w.servers[0]
+	must(s.answer(callWith(t.Context(), plenty), must(s.resolve(alarming(0, 7)))))
+	if total := int(total.Load()); total == 0 || total > s.maxEntries {
 		t.Errorf("the shards may send %d entries before any is charged, for an answer of at most %d", total, s.maxEntries)
 	}
 }

@@ -92,9 +92,8 @@ func (c *call) writeWhole(status int, contentType string, body []byte) error {
 	return nil
 }
 
-// refuse sends an error as an RFC 9457 problem.
-func (s *Server) refuse(c *call, err error) {
-	var p *api.Problem
+// problemOf puts a call's failure into the API's terms.
+func (s *Server) problemOf(c *call, err error) (p *api.Problem) {
 	var refusal *admit.Refusal
 	switch {
 	case errors.As(err, &p):
@@ -108,6 +107,12 @@ func (s *Server) refuse(c *call, err error) {
 		s.Log.Error("request failed", "path", c.URL.Path, "error", err)
 		p = problem(http.StatusInternalServerError, "%v", err)
 	}
+	return p
+}
+
+// refuse sends an error as an RFC 9457 problem.
+func (s *Server) refuse(c *call, err error) {
+	p := s.problemOf(c, err)
 	s.Log.Debug("request refused", "path", c.URL.Path, "from", c.RemoteAddr, "status", p.Status, "detail", p.Detail)
 	c.header().Del(api.LabelHeader)
 	c.header().Del(api.WatermarkHeader)

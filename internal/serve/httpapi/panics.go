@@ -18,3 +18,11 @@ func (s *Server) logPanic(r *http.Request) {
 	}
 	panic(http.ErrAbortHandler)
 }
+
+// refuseOnPanic is deferred. It is logPanic for a question, which has no response to break off.
+func (s *Server) refuseOnPanic(c *call, err *error) {
+	if cause := recover(); cause != nil {
+		s.Log.Error("a question met a bug, and was refused", "path", c.URL.Path, "panic", cause, "stack", string(debug.Stack()))
+		*err = problem(http.StatusInternalServerError, "control %d met a bug", s.Index)
+	}
+}

@@ -52,8 +52,6 @@ type peerShard struct {
 	trip time.Duration
 	// heardAt is when a replica last replied, and overloadedAt when one last said that it refuses requests.
 	heardAt, overloadedAt time.Time
-	// slowAt is when a slow call last ended.
-	slowAt time.Time
 	// calls says of each that is under way whether it is slow.
 	calls map[*peerCall]bool
 	// watching is set while watch runs. silent is set only then, so something is always there to clear it.
@@ -165,14 +163,5 @@ func (p *peerShard) end(call *peerCall) {
 	call.giveUp(nil)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.calls[call] {
-		p.slowAt = time.Now()
-	}
 	delete(p.calls, call)
-}
-
-func (p *peerShard) slowWithin(d time.Duration) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return time.Since(p.slowAt) < d
 }

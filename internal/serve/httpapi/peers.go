@@ -44,6 +44,8 @@ type peers struct {
 	log       *slog.Logger
 	// shortOfCPU reports whether this process is.
 	shortOfCPU func() bool
+	// redialled, if set, is called when the clients have been made anew.
+	redialled func()
 
 	// mu is held while current is replaced.
 	mu      sync.Mutex
@@ -91,6 +93,9 @@ func (p *peers) redial(state *revision.State) error {
 	p.current.Store(fresh)
 	if old != nil {
 		old.close()
+	}
+	if old != nil && p.redialled != nil {
+		p.redialled()
 	}
 	return nil
 }
@@ -251,9 +256,6 @@ func (p *peers) askShard(ctx context.Context, shard int, path string, patience t
 		p.log.Debug("shard did not answer", "shard", shard, "call", callName(path), "error", err)
 		return err
 	}
-	if reply.Unheard && reply.Header.Get(api.LabelHeader) == string(api.Unavailable) {
-		p.states.noteMakeshift(shard)
-	}
 	if marked, ok := out.(markedReply); ok {
 		out, *marked.degraded = marked.out, reply.Header.Get(api.DegradedHeader) != ""
 	}
@@ -261,14 +263,7 @@ func (p *peers) askShard(ctx context.Context, shard int, path string, patience t
 }
 
 func decodeReply(reply *client.Reply, out any) error {
-	switch out := out.(type) {
-	case *parts:
-		*out = partsIn(reply)
-		return nil
-	case **api.Answer:
-		*out = new(api.Answer)
-		return reply.Answer(*out)
-	case binaryReply:
+	if _, binary := out.(binaryReply); binary {
 		return codec.DecodeOwn(reply.Body, out)
 	}
 	return client.Decode(reply.Body, out)
@@ -290,14 +285,4 @@ func (p *peers) askProcess(ctx context.Context, index int, path string, in, out 
 // check finds out one process's state, and reports whether it answered at all.
 func (p *peers) check(ctx context.Context, index int) bool {
 	return p.states.ask(ctx, p.clients().byIndex[index], index, p.patience)
-}
-
-// roundTrip returns the longest that another shard has said it has to a storage node.
-func (p *peers) roundTrip() (longest time.Duration) {
-	for _, other := range p.clients().byShard {
-		if other != nil {
-			longest = max(longest, other.roundTrip())
-		}
-	}
-	return longest
 }

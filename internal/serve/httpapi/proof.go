@@ -86,9 +86,11 @@ func (s *Server) proof(c *call) error {
 		return err
 	}
 	earliest := q.resolved.Watermark
-	s.date(c, &q.resolved)
+	if err := s.date(c, &q.resolved); err != nil {
+		return err
+	}
 	statement, err := s.attest(c, &q)
-	if err == nil && s.hasty(&statement.Answer, earliest) {
+	if err == nil && s.joiner(c, 0).Hasty(&statement.Answer, earliest) {
 		q.resolved.Watermark = earliest
 		statement, err = s.attest(c, &q)
 	}
@@ -122,16 +124,21 @@ func (s *Server) attest(c *call, q *asked) (*proof.Attestation, error) {
 		Query: q.Values().Encode(), Answer: *emptyAnswer(&q.resolved), Control: s.Index, Network: s.Plan.InForce().Config,
 	}
 	for _, sh := range shardProof.across(s, c, q.resolved.Subregions, proofPatience, func(subregions []int) query.Query {
-		return s.partOf(q.resolved, subregions)
+		return s.joiner(c, 0).PartOf(q.resolved, subregions)
 	}) {
 		if sh.out.Answer != nil {
 			sh.out.Answer.Counted = sh.out.Counted
 		}
-		if err := s.merge(&statement.Answer, splitCall[*api.Answer]{sh.ShardSplit, sh.out.Answer, sh.err}); err != nil {
-			return nil, err
-		}
-		if sh.err == nil {
+		switch p := asProblem(sh.err); {
+		case sh.err == nil:
+			sh.Merge(&statement.Answer, sh.out.Answer, "")
 			statement.Sections = append(statement.Sections, sh.out.Section)
+		case sh.Shard == s.shard, overloadIn(sh.err) != nil, p != nil && p.Status == http.StatusBadRequest:
+			return nil, sh.err
+		case p != nil:
+			sh.Merge(&statement.Answer, nil, p.Detail)
+		default:
+			sh.Merge(&statement.Answer, nil, "")
 		}
 	}
 	return statement, c.permit.Work(c.Context())

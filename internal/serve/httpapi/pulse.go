@@ -3,8 +3,6 @@ package httpapi
 import (
 	"maps"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
 	"sync"
 	"time"
 
@@ -34,10 +32,29 @@ func (c *call) keepWaiting() {
 	}
 	p := &pulse{ResponseWriter: c.ResponseWriter, call: c, header: c.header().Clone(), last: time.Now()}
 	c.pulse, c.ResponseWriter = p, p
-	c.Request = c.WithContext(httptrace.WithClientTrace(c.Context(), &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		p.beat() // another shard's
-		return nil
-	}}))
+}
+
+// keepBeating beats until stop is called. It is for a wait for other shards, which ends by itself if they hang.
+func (p *pulse) keepBeating() (stop func()) {
+	if p == nil {
+		return func() {}
+	}
+	done := make(chan struct{})
+	var beating sync.WaitGroup
+	beating.Go(func() {
+		for {
+			select {
+			case <-done:
+				return
+			case <-time.After(pulseEvery):
+				p.beat()
+			}
+		}
+	})
+	return func() {
+		close(done)
+		beating.Wait()
+	}
 }
 
 // beat is safe for concurrent use. A nil pulse does nothing.

@@ -19,6 +19,12 @@ import (
 
 var excerptLists = sync.Pool{New: func() any { return new(excerpt.List) }}
 
+func recycleList(l *excerpt.List) {
+	l.Reset()
+	l.TakesSilences = false
+	excerptLists.Put(l)
+}
+
 const (
 	// mostWhole bounds the text of an answer that is made in one piece, and so has a length.
 	mostWhole = 2 * export.Piece
@@ -82,7 +88,7 @@ func (s *Server) announce(c *call, q *asked, a *api.Answer) (status int) {
 	c.header().Set(api.WatermarkHeader, a.Watermark.String())
 	s.metrics.answers[a.Label].Inc()
 	s.markDegraded(c, a)
-	markRoundTrip(c, max(s.Node.RoundTrip(), s.peers.roundTrip()))
+	markRoundTrip(c, max(s.Node.RoundTrip(), s.fan.RoundTrip()))
 	if q.RequireComplete && a.Label != api.Complete {
 		return http.StatusConflict // even if stranded: clients tell by this alone that their requirement failed
 	}
@@ -131,10 +137,7 @@ func (s *Server) readings(c *call) error {
 	}
 	shared := excerptLists.Get().(*excerpt.List)
 	shared.TakesSilences = export.SharingFormats[format].TakesSilences && c.onMap == nil
-	defer func() {
-		shared.Reset()
-		excerptLists.Put(shared)
-	}()
+	defer recycleList(shared)
 	a, err := s.answerSharing(c, q.sliding(), shared, s.longFrom)
 	if err != nil {
 		if p := asProblem(err); p != nil && p.Type == api.TooManyProblem {

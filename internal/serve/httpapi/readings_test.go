@@ -128,6 +128,10 @@ func TestAReplicaThatIsCutOffCostsNoAnswer(t *testing.T) {
 	if a := must(w.client(0, 1).Query(t.Context(), q)); a.Label != api.Complete || !slices.Equal(a.Readings, w.produced(q)) {
 		t.Errorf("with a twin: %+v", a.Subregions)
 	}
+	if a := must(w.client(0).Query(t.Context(), q)); a.Label != api.Complete || !slices.Equal(a.Readings, w.produced(q)) {
+		t.Errorf("with a twin that only it can reach: %+v", a.Subregions)
+	}
+	w.kill(1)
 	if a := must(w.client(0).Query(t.Context(), q)); !slices.Equal(labels(a), []api.Label{api.Unavailable, api.Complete}) {
 		t.Errorf("alone: %+v", a.Subregions)
 	}
@@ -208,9 +212,6 @@ func TestQueriesPastALimitAreRefused(t *testing.T) {
 	month := must(query.Resolve(w.plan, api.Query{Kind: "pressure", Last: 1000 * time.Hour}, w.now(), w.now()))
 	if err := s.reserveProof(nil, &month); err == nil || !strings.Contains(err.Error(), "limit is 300000") {
 		t.Errorf("a month's proof: %v", err)
-	}
-	if err := checkEntries(&api.Answer{Readings: make([]api.Reading, 3), Gaps: make([]api.Gap, 2)}, 4); err == nil || !strings.Contains(err.Error(), "more than 4") {
-		t.Errorf("too many entries: %v", err)
 	}
 }
 

@@ -43,8 +43,6 @@ type call struct {
 	permit *admit.Permit
 	// admitted is set once the call has been to the shedder, so that it waits there only once.
 	admitted bool
-	// getsSheets is set for a stream's round.
-	getsSheets bool
 	// date is the present as the clock was judged, for a route that reads the ledger. A later reading may have leapt.
 	date    roster.Time
 	arrived time.Time
@@ -130,10 +128,8 @@ var routes = []route{
 
 // privateRoutes are for other control processes, the console and Levee's developers.
 var privateRoutes = []route{
-	shardAnswer.route(), shardMissed.route(), shardRows.route(), shardWatermark.route(), shardSurvey.route(), shardJudged.route(), shardRecords.route(), shardSensors.route(),
-	shardEvidence.route(), shardProof.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
-	shardNews.route(), shardMaintenance.route(), shardTrends.route(), shardNote.route(), shardAttended.route(), shardImport.route(), shardPollStorage.route(),
-	shardWatermarks.route(), shardAnswers.route(),
+	shardMissed.route(), shardRecords.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
+	shardNews.route(), shardNote.route(), shardAttended.route(), shardImport.route(), shardPollStorage.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", keptPath, operator, false, (*Server).exchangeKept},
 	{"POST", storedPath, operator, false, (*Server).sayIfStored},
@@ -154,6 +150,7 @@ func (s *Server) newMux() *http.ServeMux {
 			mux.Handle(r.path, s.handler(r))
 		}
 	}
+	mux.HandleFunc(linkPath, s.serveLink)
 	unknown := s.handler(route{path: "unknown", serve: func(_ *Server, c *call) error {
 		return problem(http.StatusNotFound, "there is nothing at %s: /openapi.yaml lists the paths", c.URL.Path)
 	}})

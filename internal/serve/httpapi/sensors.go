@@ -122,11 +122,11 @@ func (s *Server) evidence(c *call) error {
 			return problem(http.StatusBadRequest, "subregion=%s: use one that sensor %d can reach", params.Get("subregion"), id)
 		}
 	}
-	versions, err := shardEvidence.on(s, c, s.Plan.ShardOf(subregion), s.peers.patience, slot)
+	versions, err := shardEvidence.from(s, c, s.Plan.ShardOf(subregion), s.peers.patience, slot)
 	if territory := s.Plan.Territory(id); !params.Has("subregion") {
 		for _, other := range query.Split(s.Plan, api.Span(territory.First, territory.Last)) {
 			if err == nil && len(versions) == 0 && other.Shard != s.Plan.ShardOf(subregion) {
-				versions, err = shardEvidence.on(s, c, other.Shard, s.peers.patience, slot)
+				versions, err = shardEvidence.from(s, c, other.Shard, s.peers.patience, slot)
 			}
 		}
 	}

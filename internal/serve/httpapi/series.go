@@ -1,14 +1,17 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"slices"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/export"
 )
@@ -85,11 +88,21 @@ func (s *Server) expectSeries(c *call, q *query.Series) (time.Duration, error) {
 	return cost, c.permit.Hold(int64(steps) * stepBytes)
 }
 
-// errHasty says that a shard would miss a slot that is not yet overdue, as in query.Hasty.
-var errHasty = errors.New("a replica has yet to account for the newest slots")
+// answerTrends is the question for this shard's trends.
+func answerTrends(s *Server, c *call, body []byte) ([]byte, error) {
+	var q query.Series
+	if err := codec.DecodeOwn(body, &q); err != nil {
+		return nil, badRequest(err)
+	}
+	trends, err := s.ownTrends(c, q)
+	if err != nil && !errors.Is(err, join.ErrHasty) {
+		return nil, err
+	}
+	return codec.Encode(trends), nil
+}
 
-// shardTrends gives another shard an empty list in place of hasty trends, since steps do not say when a missing slot was due.
-var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server, c *call, q query.Series) ([]api.Trend, error) {
+// ownTrends returns those of a series about this shard alone.
+func (s *Server) ownTrends(c *call, q query.Series) ([]api.Trend, error) {
 	if err := s.checkShare(&q.Query, c.clockTrouble == nil); err != nil {
 		return nil, err
 	}
@@ -108,7 +121,7 @@ var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server,
 	if q.Sent != 0 {
 		// By the later of the two clocks, the asker's earliest watermark is never hasty.
 		if hasty, err := pending.Hasty(s.Node.Watermark(max(s.Now(), q.Sent)), c.Context().Err); hasty || err != nil {
-			return []api.Trend{}, err
+			return nil, cmp.Or(err, join.ErrHasty)
 		}
 	}
 	var trends []api.Trend
@@ -125,14 +138,11 @@ var shardTrends = shardCall[query.Series, []api.Trend]{"trends", func(s *Server,
 		return slices.ContainsFunc(t.Steps, func(step api.Step) bool { return step.Label != api.Unavailable })
 	}
 	if c.clockTrouble != nil && slices.ContainsFunc(trends, vouches) {
-		return nil, c.clockTrouble // as in shardAnswer
+		return nil, c.clockTrouble // as in answerShare
 	}
-	labels := labelsOf(trends)
-	if s.markDegraded(c, labels); c.clockTrouble != nil {
-		c.header().Set(api.LabelHeader, string(labels.Label))
-	}
+	s.markDegraded(c, labelsOf(trends))
 	return trends, nil
-}}
+}
 
 // labelsOf returns an answer with the label of one step of each trend: one whose history is unread, or else
 // the newest. Another may have expired, and no other replica would do better with that.
@@ -162,7 +172,7 @@ func (s *Server) seriesOf(c *call, asked api.SeriesQuery) (series *api.Series, e
 	return series, err
 }
 
-// withSeries fixes a series' window, watermark and steps, and calls answer. After errHasty it does so again, at the earliest watermark.
+// withSeries fixes a series' window, watermark and steps, and calls answer. After join.ErrHasty it does so again, at the earliest watermark.
 func (s *Server) withSeries(c *call, asked api.SeriesQuery, answer func(query.Series) error) error {
 	resolved, err := s.resolve(asked.Query)
 	if err != nil {
@@ -173,39 +183,29 @@ func (s *Server) withSeries(c *call, asked api.SeriesQuery, answer func(query.Se
 	}
 	earliest := query.SeriesOf(s.Plan, resolved)
 	q := earliest
-	s.date(c, &q.Query)
-	q.Divide(s.Plan, asked.Step)
-	if err := answer(q); !errors.Is(err, errHasty) {
+	if err := s.date(c, &q.Query); err != nil {
 		return err
 	}
-	earliest.Unchecked = s.Node.Unchecked(s.Now())
+	q.Divide(s.Plan, asked.Step)
+	if err := answer(q); !errors.Is(err, join.ErrHasty) {
+		return err
+	}
 	earliest.Divide(s.Plan, asked.Step)
 	return answer(earliest)
 }
 
 // trendsOf asks all of a series' shards. It returns holding a core.
 func (s *Server) trendsOf(c *call, q query.Series) ([]api.Trend, error) {
+	if s.ownsAll(q.Subregions) {
+		trends, err := s.ownTrends(c, q)
+		if err != nil {
+			return nil, err
+		}
+		return trends, c.permit.Work(c.Context())
+	}
 	cost, err := s.expectSeries(c, &q)
 	if err != nil {
 		return nil, err
 	}
-	var trends []api.Trend
-	for _, sh := range shardTrends.across(s, c, q.Subregions, s.peers.patience+slowestSplit*cost, func(subregions []int) query.Series {
-		part := q
-		part.Query = s.partOf(q.Query, subregions)
-		return part
-	}) {
-		detail, err := s.shardFailure(sh.Shard, s.excuseStraggler(sh.Shard, sh.err, q.Subregions))
-		if err != nil {
-			return nil, err
-		}
-		if sh.err == nil && len(sh.out) == 0 {
-			return nil, errHasty
-		}
-		if sh.err != nil || !slices.EqualFunc(sh.out, sh.Subregions, func(t api.Trend, n int) bool { return t.Subregion == n && len(t.Steps) > 0 }) {
-			sh.out = q.Unanswered(s.Plan, sh.ShardSplit, detail)
-		}
-		trends = append(trends, sh.out...)
-	}
-	return trends, c.permit.Work(c.Context())
+	return s.joiner(c, cost).Trends(q)
 }

@@ -14,11 +14,13 @@ import (
 	"time"
 
 	"example.com/levee/internal/alarm/webhook"
+	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/frames"
 	"example.com/levee/internal/serve/keeper"
 	"example.com/levee/internal/shard/control"
 )
@@ -116,12 +118,18 @@ type Server struct {
 	// Tests lower these constants.
 	longFrom, pieceRows, mostToCut, maxEntries int
 	// life is a random id of this start of the process.
-	life       uint64
-	records    *records
-	keeper     *keeper.Keeper
-	batches    batches
-	lists      sharedLists
-	stragglers stragglers
+	life    uint64
+	records *records
+	keeper  *keeper.Keeper
+	lists   sharedLists
+	// fan is how reads reach other shards, and questions are those that this one answers.
+	fan        *frames.Gateway
+	questions  map[string]question
+	slowShards slowShards
+	places     join.Places
+	// closing ends when Close is called.
+	closing context.Context
+	close   context.CancelFunc
 	// granting is held while a token is added.
 	granting sync.Mutex
 	// saving is full while a goroutine saves the revisions, so that a disk which hangs keeps only one.
@@ -146,12 +154,13 @@ func New(o Options) (*Server, error) {
 	s.sideGate, s.strangers = admit.New(sideLimits(o.Limits)), newStrangers()
 	s.saving = make(chan struct{}, 1)
 	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
-	s.batches = batches{waitPerShard: waitPerShard, longestWait: longestWait, alone: map[string]time.Time{}}
-	s.batches.lanes.Run, s.lists.records.Run = s.runBatch, askOnce[[]shardDoubts]
+	s.fan, s.questions = s.newGateway(), questions()
+	s.closing, s.close = context.WithCancel(context.Background())
+	s.lists.records.Run = askOnce[[]shardDoubts]
 	s.lists.surveys.Run, s.lists.briefSurveys.Run = askOnce[survey], askOnce[survey]
 	s.lists.glances.Run, s.lists.farPatience = askOnce[error], farPatience
 	s.peers = newPeers(&s.Options)
-	s.peers.shortOfCPU = s.shedder.Shedding
+	s.peers.shortOfCPU, s.peers.redialled = s.shedder.Shedding, s.fan.Redial
 	s.revisionSync = revisionSync{s.peers, o.Node.Revisions, o.Wake}
 	o.Node.Revisions.Watch(func(state *revision.State) {
 		if err := s.peers.redial(state); err != nil {
@@ -242,6 +251,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	background.Go(func() {
 		<-ctx.Done()
 		s.feeds.close()
+		s.Close()
 		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.Plan.Deadline)
 		defer cancel()
 		if web.Shutdown(grace) != nil {
@@ -253,6 +263,12 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 		return err
 	}
 	return nil
+}
+
+// Close breaks the server's links to other shards, and theirs to it. Serve calls it when it ends.
+func (s *Server) Close() {
+	s.close()
+	s.fan.Close()
 }
 
 // ControlURLs returns where the control processes are now.

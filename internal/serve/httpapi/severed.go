@@ -126,7 +126,7 @@ func (w *controlStates) noteMakeshift(shard int) {
 // makeshift returns the shards whose parts have just come from a replica that doubted them, for lack of a reply from
 // another. That lasts for as long as an answer may wait for its other shards.
 func (s *Server) makeshift() (shards []int) {
-	w, lasts := s.peers.states, 2*s.peers.patience+storageTrips*s.peers.roundTrip()
+	w, lasts := s.peers.states, 2*s.peers.patience+storageTrips*s.fan.RoundTrip()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for shard, at := range w.makeshiftAt {

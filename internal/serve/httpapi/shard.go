@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,7 +11,12 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/client"
+	"example.com/levee/internal/gateway"
+	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/serve/admit"
 )
 
@@ -26,7 +32,7 @@ func callName(path string) string {
 }
 
 // shardCall is something that only a shard's own control processes can do. Another process
-// reaches it at /shard/NAME, with its peer token.
+// reaches a change at /shard/NAME, with its peer token: see on. It asks for a read as one of the questions: see across.
 type shardCall[In, Out any] struct {
 	name string
 	run  func(s *Server, c *call, in In) (Out, error)
@@ -47,30 +53,40 @@ func (op shardCall[In, Out]) route() route {
 		if err != nil {
 			return err
 		}
-		switch out := any(out).(type) {
-		case parts:
-			markRoundTrip(c, s.Node.RoundTrip())
-			return c.writeParts(out.answer)
-		case *api.Answer:
-			markRoundTrip(c, s.Node.RoundTrip())
-			return c.writeArrow(out)
-		case binaryReply:
+		if out, ok := any(out).(binaryReply); ok {
 			return c.writeBinary(out)
 		}
-		return c.writeJSON(c.shareStatus(), out)
+		return c.writeJSON(http.StatusOK, out)
 	}}
 }
 
-// shareStatus is 503 for parts that are unavailable by this process's clock, so that any other replica's are preferred.
-func (c *call) shareStatus() int {
-	if c.clockTrouble != nil && c.header().Get(api.LabelHeader) != "" {
-		return http.StatusServiceUnavailable
+// binaryReply is sent as CBOR, and is too dense to be worth compressing.
+type binaryReply interface{ binary() }
+
+func (c *call) writeBinary(reply binaryReply) error {
+	body := codec.Encode(reply)
+	if err := c.permit.Hold(2 * int64(len(body))); err != nil {
+		return err
 	}
-	return http.StatusOK
+	c.gzip = nil
+	return c.writeWhole(http.StatusOK, "application/cbor", body)
+}
+
+// answer is the call as a question.
+func (op shardCall[In, Out]) answer(s *Server, c *call, body []byte) ([]byte, error) {
+	var in In
+	if err := json.Unmarshal(body, &in); err != nil {
+		return nil, badRequest(err)
+	}
+	out, err := op.run(s, c, in)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(out)
 }
 
 func (op shardCall[In, Out]) path(who admit.Client) string {
-	return shardPrefix + op.name + "?" + onBehalfOf(who) + "&" + takesPacked
+	return shardPrefix + op.name + "?" + onBehalfOf(who)
 }
 
 // remote asks another shard's replicas.
@@ -107,6 +123,8 @@ type splitCall[Out any] struct {
 	query.ShardSplit
 	out Out
 	err error
+	// doubted says that only a process which may be behind has answered.
+	doubted bool
 }
 
 // across asks, all at once, each shard that owns some of the subregions, which are ascending.
@@ -118,34 +136,76 @@ func (op shardCall[In, Out]) across(s *Server, c *call, subregions []int, patien
 
 // acrossNoting is across, and also returns the subregions for which only a process that is cut off has answered.
 func (op shardCall[In, Out]) acrossNoting(s *Server, c *call, subregions []int, patience time.Duration, in func(subregions []int) In) (shares []splitCall[Out], behind []int) {
+	var others []*splitCall[Out]
 	for _, sh := range query.Split(s.Plan, subregions) {
 		shares = append(shares, splitCall[Out]{ShardSplit: sh})
 	}
-	degraded := make([]bool, len(shares))
-	var others sync.WaitGroup
 	for i := range shares {
-		if sh := &shares[i]; sh.Shard != s.shard {
-			others.Go(func() {
-				sh.err = s.peers.askShard(c.Context(), sh.Shard, op.path(c.client), patience, in(sh.Subregions), markedReply{&sh.out, &degraded[i]})
-				if reply, ok := any(&sh.out).(*parts); ok && sh.err == nil {
-					sh.err = reply.charge(c)
-				}
-			})
+		if shares[i].Shard != s.shard {
+			others = append(others, &shares[i])
 		}
+	}
+	var asking sync.WaitGroup
+	if len(others) > 0 {
+		asking.Go(func() { op.askOthers(s, c, others, patience, in) })
 	}
 	for i := range shares {
 		if sh := &shares[i]; sh.Shard == s.shard {
-			degraded[i] = slices.Contains(shardLists, op.name) && s.Node.MayBeBehind()
+			sh.doubted = slices.Contains(shardLists, op.name) && s.Node.MayBeBehind()
 			sh.out, sh.err = op.run(s, c, in(sh.Subregions))
 		}
 	}
-	others.Wait()
-	for i, sh := range shares {
-		if degraded[i] && sh.err == nil {
+	asking.Wait()
+	for _, sh := range shares {
+		if sh.doubted && sh.err == nil {
 			behind = append(behind, sh.Subregions...)
 		}
 	}
 	return shares, behind
+}
+
+// askOthers fills in the replies of other shards than the process's own.
+func (op shardCall[In, Out]) askOthers(s *Server, c *call, shares []*splitCall[Out], patience time.Duration, in func(subregions []int) In) {
+	request := &gateway.Request{Kind: op.name, Client: c.asker(), Patience: patience}
+	for _, sh := range shares {
+		body, _ := json.Marshal(in(sh.Subregions)) // the calls' own types cannot fail
+		request.Shares = append(request.Shares, gateway.Share{Shard: sh.Shard, Body: body})
+	}
+	result, err := s.askShards(c.Context(), c, request)
+	for i, sh := range shares {
+		if sh.err = err; err != nil {
+			continue
+		}
+		if reply := &result.Replies[i]; reply.Outcome == gateway.Answered {
+			sh.doubted, sh.err = reply.Head.Rank >= message.Behind, client.Decode(reply.Body, &sh.out)
+		} else {
+			sh.err = s.failureOf(reply)
+		}
+	}
+}
+
+// failureOf says why a shard has given no reply.
+func (s *Server) failureOf(reply *gateway.Reply) error {
+	if refusal := join.Overload(reply, s.shedder.Shedding()); refusal != nil {
+		return refusal
+	}
+	if reply.Outcome == gateway.Refused {
+		return reply.Problem
+	}
+	return fmt.Errorf("no control process of shard %d has answered", reply.Shard)
+}
+
+// from is across for one shard. If that is out of reach, the client is told to try again.
+func (op shardCall[In, Out]) from(s *Server, c *call, shard int, patience time.Duration, in In) (Out, error) {
+	if shard == s.shard {
+		return op.run(s, c, in)
+	}
+	sh := &splitCall[Out]{ShardSplit: query.ShardSplit{Shard: shard}}
+	op.askOthers(s, c, []*splitCall[Out]{sh}, patience, func([]int) In { return in })
+	if sh.err != nil && asProblem(sh.err) == nil {
+		sh.err = problem(http.StatusServiceUnavailable, "%v", sh.err)
+	}
+	return sh.out, sh.err
 }
 
 // collectNoting joins the lists of the shards that own the subregions. It returns the subregions

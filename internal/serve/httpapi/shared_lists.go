@@ -1,12 +1,15 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/gateway/convoy"
+	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/serve/admit"
 )
 
@@ -15,9 +18,18 @@ type sharedLists struct {
 	records               listLanes[[]shardDoubts]
 	surveys, briefSurveys listLanes[survey]
 	glances               listLanes[error]
-	// farPatience is the constant, which tests raise.
-	farPatience time.Duration
+	// farPatience is the constant, which tests raise. They also set mostWait, which then stands for a round's longest wait.
+	farPatience, mostWait time.Duration
 }
+
+// lane says which lists may share a round.
+type lane struct {
+	subregions string
+	duty       bool
+}
+
+// A round waits for the one before it for up to waitPerShard for each of its shards, since that is what it saves, and never over longestWait.
+const waitPerShard, longestWait = 2 * time.Millisecond, 50 * time.Millisecond
 
 type listLanes[Out any] = convoy.Lanes[lane, func(*call) Out, Out]
 
@@ -26,7 +38,8 @@ func together[Out any](ctx context.Context, s *Server, lanes *listLanes[Out], wh
 	if len(subregions) == 0 || s.ownsAll(subregions) {
 		return ask(errand(ctx, who)), nil
 	}
-	outs, err := lanes.Join(ctx, lane{subregions: subregions.String(), duty: who.Duty}, s.mostWait(subregions), ask)
+	mostWait := cmp.Or(s.lists.mostWait, min(longestWait, waitPerShard*time.Duration(len(query.Split(s.Plan, subregions)))))
+	outs, err := lanes.Join(ctx, lane{subregions: subregions.String(), duty: who.Duty}, mostWait, ask)
 	if err != nil {
 		return none, err
 	}
@@ -34,5 +47,5 @@ func together[Out any](ctx context.Context, s *Server, lanes *listLanes[Out], wh
 }
 
 func askOnce[Out any](ctx context.Context, way lane, asks []func(*call) Out) []Out {
-	return slices.Repeat([]Out{asks[0](errand(ctx, admit.Client{Name: severalClients, Duty: way.duty}))}, len(asks))
+	return slices.Repeat([]Out{asks[0](errand(ctx, admit.Client{Name: message.SeveralClients, Duty: way.duty}))}, len(asks))
 }

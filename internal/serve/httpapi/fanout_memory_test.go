@@ -1,19 +1,17 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"reflect"
-	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/serve/admit"
-	"example.com/levee/internal/serve/export"
 )
 
 // scaledDown divides both the memory and the million gaps.
@@ -30,50 +28,39 @@ func callAt(gate *admit.Gate, rw http.ResponseWriter, r *http.Request) *call {
 }
 
 // stormyShard stands in for a shard whose one subregion has so many gaps.
-func stormyShard(subregion, gaps int) http.HandlerFunc {
-	return func(rw http.ResponseWriter, r *http.Request) {
-		c := callAt(scaledGate(), rw, r)
+func stormyShard(subregion, gaps int) question {
+	return func(*Server, *call, []byte) ([]byte, error) {
 		a := &api.Answer{Label: api.GapsExplained, Subregions: []api.Part{{Subregion: subregion, Label: api.GapsExplained}}}
 		for i := range gaps {
 			at := start.Add(time.Duration(i) * time.Millisecond).Stamp()
 			a.Gaps = append(a.Gaps, api.Gap{Sensor: i % 40, Subregion: subregion, From: at, To: at, Cause: api.Undetermined, Reason: "it was lost on its way",
 				Band: &api.Band{new(80.0), new(90.0)}, KM: new(1.5), Witnesses: 3})
 		}
-		err := hold(c, footprint(a))
-		if err == nil {
-			err = c.writeParts(a)
-		}
-		if err != nil {
-			http.Error(rw, err.Error(), http.StatusBadRequest)
-		}
+		return join.AppendPacked(nil, a, nil), nil
 	}
 }
 
 // askingShards returns what has control 0 ask stand-ins for the other shards about subregions 2, 4 and so on.
-func askingShards(t *testing.T, gate *admit.Gate, others ...http.HandlerFunc) (ask func() (*api.Answer, error)) {
-	urls, q := slices.Repeat([]string{"http://127.0.0.1:1"}, 4), alarming(0, 0)
+func askingShards(t *testing.T, gate *admit.Gate, others ...question) (ask func() (*api.Answer, error)) {
+	w, q := newWorldOf(t, 4, settled), alarming(0, 0)
 	q.Subregions = nil
-	for i, serve := range others {
-		web := httptest.NewServer(serve)
-		t.Cleanup(web.Close)
-		urls[i+1], q.Subregions = web.URL, append(q.Subregions, 2*(i+1))
+	for i, answer := range others {
+		w.servers[i+1].gate, w.servers[i+1].questions[join.AnswerKind] = scaledGate(), answer
+		q.Subregions = append(q.Subregions, 2*(i+1))
 	}
-	s := newWorldOf(t, 4, settled, func(o *Options) { o.Controls = urls }).servers[0]
+	s := w.servers[0]
 	s.peers.patience = time.Minute
-	for _, other := range s.peers.clients().byShard[1:] {
-		other.patience = time.Hour
-	}
 	return func() (*api.Answer, error) {
 		c := callAt(gate, httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
 		defer c.permit.Leave()
-		return s.answerAcross(c, must(s.resolve(q)), 0, maxEntries/scaledDown)
+		return s.answerSharing(c, must(s.resolve(q)), nil, maxEntries/scaledDown)
 	}
 }
 
 func TestAllOfAnAnswersGapsCanComeFromOtherShards(t *testing.T) {
 	t.Parallel()
 	const most = maxEntries / scaledDown
-	for name, others := range map[string][]http.HandlerFunc{"one": {stormyShard(2, most)}, "two": {stormyShard(2, most/2), stormyShard(4, most/2)}} {
+	for name, others := range map[string][]question{"one": {stormyShard(2, most)}, "two": {stormyShard(2, most/2), stormyShard(4, most/2)}} {
 		if a, err := askingShards(t, scaledGate(), others...)(); err != nil {
 			t.Errorf("from %s: %v", name, err)
 		} else if len(a.Gaps) != most {
@@ -93,9 +80,13 @@ func TestAShardsReplyIsChargedAsItComes(t *testing.T) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	defer close(late)
-	ask := askingShards(t, gate, stormyShard(2, maxEntries/scaledDown/2), func(http.ResponseWriter, *http.Request) { <-late })
+	first := stormyShard(2, maxEntries/scaledDown/2)
+	ask := askingShards(t, gate, first, func(*Server, *call, []byte) ([]byte, error) {
+		<-late
+		return nil, context.Canceled
+	})
 	asking.Go(func() { _, _ = ask() })
-	for began := time.Now(); gate.Held() < maxEntries/scaledDown/2*room(make([]api.Gap, 1)); time.Sleep(10 * time.Millisecond) {
+	for began := time.Now(); gate.Held() < int64(len(must(first(nil, nil, nil)))); time.Sleep(10 * time.Millisecond) {
 		if time.Since(began) > time.Minute {
 			t.Fatalf("the client is charged for %d bytes", gate.Held())
 		}
@@ -114,20 +105,6 @@ func TestAReplyForWhichThereIsNoMemoryChangesNoLabel(t *testing.T) {
 	}
 	if other.Leave(); len(must(ask()).Gaps) == 0 || gate.Held() != 0 {
 		t.Errorf("alone it has no gaps, or leaves %d bytes charged", gate.Held())
-	}
-}
-
-func TestAShardOfAnEarlierReleaseGivesTheSameParts(t *testing.T) {
-	t.Parallel()
-	earlier := func(rw http.ResponseWriter, r *http.Request) {
-		r.URL.RawQuery = strings.Replace(r.URL.RawQuery, takesPacked, "", 1)
-		if stormyShard(2, 100)(rw, r); rw.Header().Get("Content-Type") != export.ContentTypes["arrow"] {
-			t.Errorf("a process that takes no packed parts gets %s", rw.Header().Get("Content-Type"))
-		}
-	}
-	got, want := must(askingShards(t, scaledGate(), earlier)()), must(askingShards(t, scaledGate(), stormyShard(2, 100))())
-	if len(got.Gaps) != 100 || got.Label != want.Label || !reflect.DeepEqual(got.Gaps, want.Gaps) || !slices.Equal(got.Subregions, want.Subregions) {
-		t.Errorf("got %v, want %v", got, want)
 	}
 }
 

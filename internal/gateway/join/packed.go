@@ -1,4 +1,4 @@
-package export
+package join
 
 import (
 	"encoding/binary"
@@ -9,33 +9,35 @@ import (
 	"unique"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/platform/piecewise"
 )
 
-// The packed form carries an answer's label and lists between control processes of one release. It is never stored.
+// The packed form carries an answer's label and lists from a shard to a gateway of the same release. It is never stored.
 // It has none of Arrow's fixed cost, and takes a quarter of its bytes.
 
 // finest is the parts of a km to which places are usually rounded.
 const finest = 10_000
 
-// AppendPacked appends the packed form of an answer.
-func AppendPacked(buf []byte, a *api.Answer) []byte {
-	p := packer{buf: buf}
+// AppendPacked appends a shard's reply: its answer's watermark, label and lists, and then the rows of a list, which may be nil.
+func AppendPacked(buf []byte, a *api.Answer, rows *excerpt.List) []byte {
+	const partBytes, gapBytes, readingBytes = 16, 24, 12
+	size := partBytes*len(a.Subregions) + gapBytes*(len(a.Gaps)+len(a.Pending)) + readingBytes*(len(a.Readings)+len(a.Counted)) + packedRowBytes*rows.Len()
+	p := packer{buf: slices.Grow(buf, size+size/8)}
 	p.answer(a)
-	return p.buf
+	return appendRuns(p.buf, rows)
 }
 
-// ReadPacked replaces the label and the lists of a, and reuses their room.
-func ReadPacked(packed []byte, a *api.Answer) error {
+var errNotPacked = errors.New("the reply is not a packed answer")
+
+// readPacked replaces the watermark, the label and the lists of a, and reuses their room. It returns the rows that follow, for readRuns.
+func readPacked(packed []byte, a *api.Answer) (runs []byte, _ error) {
 	p := packer{buf: packed, reads: true}
-	if p.answer(a); p.broken || p.at < len(p.buf) {
-		return errors.New("the reply is not a packed answer")
+	if p.answer(a); p.broken {
+		return nil, errNotPacked
 	}
-	return nil
+	return p.buf[p.at:], nil
 }
-
-// PackedRows returns how many readings a packed answer has.
-func PackedRows(packed []byte) int { return (&packer{buf: packed, reads: true}).length(0) }
 
 // packer appends to buf, or reads from it. Both take the same walk, so they cannot disagree.
 type packer struct {
@@ -48,6 +50,7 @@ type packer struct {
 }
 
 func (p *packer) answer(a *api.Answer) {
+	packStep(p, &a.Watermark, 0)
 	packList(p, &a.Readings, func(r, last *api.Reading) {
 		packStep(p, &r.Sensor, last.Sensor)
 		packStep(p, &r.Subregion, last.Subregion)

@@ -1,4 +1,4 @@
-package export
+package join
 
 import (
 	"encoding/json"
@@ -11,6 +11,8 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/excerpt"
+	"example.com/levee/internal/proto/roster"
 )
 
 // Every field is drawn by reflection, so this fails for one that is added to an answer and not packed.
@@ -21,16 +23,29 @@ func TestAPackedAnswerLosesNothing(t *testing.T) {
 		for i := range a.Sheets { // reflection cannot make these
 			a.Sheets[i] = unique.Make(rapid.String().Draw(t, "sheet"))
 		}
-		got.Watermark, got.From, got.To, got.Started, got.Heading = a.Watermark, a.From, a.To, a.Started, a.Heading
-		packed := AppendPacked(nil, &a)
-		if err := ReadPacked(packed, &got); err != nil || allOf(&got) != allOf(&a) || PackedRows(packed) != len(a.Readings) {
+		got.From, got.To, got.Started, got.Heading = a.From, a.To, a.Started, a.Heading
+		packed := AppendPacked(nil, &a, nil)
+		if err := readWhole(packed, &got); err != nil || allOf(&got) != allOf(&a) {
 			t.Fatalf("got %s, %v\nnot %s", allOf(&got), err, allOf(&a))
 		}
-		if cut := packed[:rapid.IntRange(0, len(packed)-1).Draw(t, "cut")]; ReadPacked(cut, &got) == nil || ReadPacked(append(packed, 0), &got) == nil {
+		if cut := packed[:rapid.IntRange(0, len(packed)-1).Draw(t, "cut")]; readWhole(cut, &got) == nil || readWhole(append(packed, 0), &got) == nil {
 			t.Fatal("a part of it, or more, passes for the whole")
 		}
-		_ = ReadPacked(rapid.SliceOf(rapid.Byte()).Draw(t, "junk"), &got)
+		_ = readWhole(rapid.SliceOf(rapid.Byte()).Draw(t, "junk"), &got)
 	})
+}
+
+// readWhole gives the answer all of a reply's rows.
+func readWhole(packed []byte, a *api.Answer) error {
+	runs, err := readPacked(packed, a)
+	if err != nil {
+		return err
+	}
+	var rows excerpt.List
+	plan, _ := roster.NewPlan(roster.DefaultConfig(0, 8))
+	err = readRuns(runs, &rows, new(Places), plan)
+	rows.MoveTo(a)
+	return err
 }
 
 // allOf also shows the fields that an answer's JSON leaves out. A list that is nil is as one that is empty.

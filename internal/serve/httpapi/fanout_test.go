@@ -1,10 +1,12 @@
 package httpapi
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +14,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -33,9 +36,9 @@ type endpoint struct {
 	path    string
 }
 
-func answersAt(control int) endpoint { return endpoint{control, shardPrefix + shardAnswers.name} }
+func answersAt(control int) endpoint { return endpoint{control, shardPrefix + join.AnswerKind} }
 
-// newTapped has each batch wait for the one before it, however long that takes.
+// newTapped has each process wait for the others however long they take.
 func newTapped(t *testing.T, shards int) *tapped {
 	w := &tapped{served: map[endpoint]int{}, held: map[endpoint]chan struct{}{}}
 	var urls []string
@@ -45,21 +48,46 @@ func newTapped(t *testing.T, shards int) *tapped {
 		urls = append(urls, web.URL)
 	}
 	w.world = newWorldOf(t, shards, settled, func(o *Options) { o.Controls = urls })
-	for _, s := range w.servers {
-		s.batches.waitPerShard, s.batches.longestWait, s.peers.patience = time.Hour, time.Hour, time.Minute
+	for control, s := range w.servers {
+		s.peers.patience, s.lists.mostWait = time.Minute, time.Hour
+		for kind, answer := range s.questions {
+			s.questions[kind] = w.tap(endpoint{control, shardPrefix + kind}, answer)
+		}
 	}
 	return w
+}
+
+// tap returns what answers a question in place of a control process.
+func (w *tapped) tap(at endpoint, answer question) question {
+	return func(s *Server, c *call, body []byte) ([]byte, error) {
+		if from := w.diverted.Load(); from != nil && *from == at {
+			s = w.servers[at.control+1]
+		}
+		reply, err := answer(s, c, body)
+		c.permit.Rest()
+		w.pass(c.Context(), at)
+		return reply, err
+	}
 }
 
 func (w *tapped) serve(control int, rw http.ResponseWriter, r *http.Request) {
 	if w.killed[control].Load() {
 		panic(http.ErrAbortHandler)
 	}
-	reply, at := httptest.NewRecorder(), endpoint{control, r.URL.Path}
-	if from := w.diverted.Load(); from != nil && *from == at {
-		control++
+	if r.URL.Path == linkPath {
+		w.servers[control].ServeHTTP(rw, r)
+		return
 	}
+	reply := httptest.NewRecorder()
 	w.servers[control].ServeHTTP(reply, r)
+	w.pass(r.Context(), endpoint{control, r.URL.Path})
+	maps.Copy(rw.Header(), reply.Header())
+	rw.WriteHeader(reply.Code)
+	_, _ = reply.Body.WriteTo(rw)
+}
+
+// pass counts a reply, and returns once it may be sent.
+func (w *tapped) pass(ctx context.Context, at endpoint) {
 	w.mu.Lock()
 	w.served[at]++
 	held := w.held[at]
@@ -67,12 +95,9 @@ func (w *tapped) serve(control int, rw http.ResponseWriter, r *http.Request) {
 	if held != nil {
 		select {
 		case <-held:
-		case <-r.Context().Done():
+		case <-ctx.Done():
 		}
 	}
-	maps.Copy(rw.Header(), reply.Header())
-	rw.WriteHeader(reply.Code)
-	_, _ = reply.Body.WriteTo(rw)
 }
 
 func (w *tapped) count(at endpoint) int {
@@ -97,76 +122,50 @@ func (w *tapped) begin(c *client.Client, q api.Query) func() *api.Answer {
 	return func() *api.Answer { return must(answer()) }
 }
 
-func (w *tapped) awaitRiders(control, riders int) {
-	w.eventually("the queries wait", func() bool { return w.servers[control].batches.lanes.Waiting() >= riders })
-}
-
-// meet has every process ask every other how it is.
-func (w *tapped) meet() {
-	for _, s := range w.servers {
-		for _, other := range s.peers.others() {
-			w.eventually("it is up", func() bool { return s.peers.check(w.Context(), other) && s.peers.states.isUp(other) })
+func TestNoQueryTakesAReplyWhoseProbeWasSentBeforeItArrived(t *testing.T) {
+	t.Parallel()
+	w := newTapped(t, 4)
+	q, release := api.Query{Kind: "pressure", Above: new(80.0), Last: time.Minute}, w.hold(answersAt(2))
+	first := w.begin(w.client(0), q)
+	w.eventually("the shard has probed", func() bool { return w.count(answersAt(2)) == 1 })
+	w.dead[5].Store(true)
+	var later []func() *api.Answer
+	for range 3 {
+		later = append(later, w.begin(w.client(0), q))
+	}
+	w.eventually("some have left", func() bool { return w.count(answersAt(2)) > 1 })
+	if release(); first().Subregions[5].Label != api.Complete {
+		t.Fatalf("before the node died: %+v", first().Subregions[5])
+	}
+	for _, answer := range later {
+		if parts := answer().Subregions; parts[5].Label != api.Unavailable || parts[0].Label != api.Complete {
+			t.Errorf("after it died: %+v", parts)
 		}
 	}
 }
 
-func TestNoQueryTakesAReplyWhoseProbeWasSentBeforeItArrived(t *testing.T) {
-	t.Parallel()
-	for name, at := range map[string][]int{"at one process": {0, 0, 0}, "at several": {0, 1, 3}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newTapped(t, 4)
-			w.meet()
-			q, release := api.Query{Kind: "pressure", Above: new(80.0), Last: time.Minute}, w.hold(answersAt(2))
-			first := w.begin(w.client(0), q)
-			w.eventually("the shard has probed", func() bool { return w.count(answersAt(2)) == 1 })
-			w.dead[5].Store(true)
-			var later []func() *api.Answer
-			for _, control := range at {
-				later = append(later, w.begin(w.client(control), q))
-			}
-			w.eventually("they wait, or have been sent", func() bool {
-				return w.servers[0].batches.lanes.Waiting()+w.count(answersAt(2)) > len(at)
-			})
-			if release(); first().Subregions[5].Label != api.Complete {
-				t.Fatalf("before the node died: %+v", first().Subregions[5])
-			}
-			for _, answer := range later {
-				if parts := answer().Subregions; parts[5].Label != api.Unavailable || parts[0].Label != api.Complete {
-					t.Errorf("after it died: %+v", parts)
-				}
-			}
-		})
-	}
-}
-
-func TestQueriesThatWaitTogetherMakeOneRequestAndGetTheirOwnAnswers(t *testing.T) {
+func TestQueriesThatWaitTogetherGetTheirOwnAnswers(t *testing.T) {
 	t.Parallel()
 	w := newTapped(t, 4)
 	c, release := w.client(0), w.hold(answersAt(3))
-	first := w.begin(c, alarming(0, 7))
-	w.eventually("it has been sent", func() bool { return w.count(answersAt(3)) == 1 })
 	var queries []api.Query
 	var answers []func() *api.Answer
 	var asked []api.Time
-	for i := range 12 {
+	for i := range 24 {
 		q := alarming(0, 7)
-		if q.Above, q.To = new(80+float64(i%2)), q.To-api.Time(i%3*7000); i >= 8 {
+		if q.Above, q.To = new(80+float64(i%2)), q.To-api.Time(i%3*7000); i >= 12 {
 			q.From, q.To, q.Last = 0, 0, time.Minute
 		}
 		queries, asked, answers = append(queries, q), append(asked, w.now().Stamp()), append(answers, w.begin(c, q))
-		w.awaitRiders(0, i+1)
 	}
+	w.eventually("each kind has been sent", func() bool { return w.count(answersAt(3)) >= 8 })
 	release()
-	first()
 	for i, q := range queries {
 		a := answers[i]()
-		if q.Last != 0 && (a.To < asked[i] || a.To-a.From != 60_000) || q.Last == 0 && (a.To != q.To || !reflect.DeepEqual(a.Readings, w.produced(q))) {
+		if *a.Query.Above != *q.Above || slices.ContainsFunc(a.Readings, func(r api.Reading) bool { return !q.Matches(r.Value) }) ||
+			q.Last != 0 && (a.To < asked[i] || a.To-a.From != 60_000) || q.Last == 0 && (a.To != q.To || !reflect.DeepEqual(a.Readings, w.produced(q))) {
 			t.Errorf("%v, asked at %v, has %d rows from %v to %v", q.Values(), asked[i], len(a.Readings), a.From, a.To)
 		}
-	}
-	if got := w.count(answersAt(3)); got != 2 {
-		t.Errorf("the shard had %d requests", got)
 	}
 }
 
@@ -176,32 +175,29 @@ func TestASlowShardHoldsUpNeitherOtherSubregionsNorTheDutyEngineer(t *testing.T)
 	w.hold(answersAt(3))
 	viewer := must(client.New(client.Config{Servers: []string{w.web[0].URL}, Token: viewerToken}))
 	w.begin(viewer, alarming(0, 7))
-	w.begin(viewer, alarming(0, 7))
-	w.awaitRiders(0, 1)
+	w.eventually("it has been sent", func() bool { return w.count(answersAt(3)) == 1 })
 	if q := alarming(0, 5); !reflect.DeepEqual(w.begin(viewer, q)().Readings, w.produced(q)) {
 		t.Error("the other shards' rows are wrong")
 	}
 	w.begin(w.client(0), alarming(0, 7))
-	w.eventually("the query on duty has passed the viewer's", func() bool { return w.count(answersAt(3)) == 2 })
-	w.awaitRiders(0, 1)
+	w.eventually("the query on duty has been sent too", func() bool { return w.count(answersAt(3)) == 2 })
 }
 
-func TestAQueryThatAShardRefusesSpoilsNoOtherOfItsBatch(t *testing.T) {
+func TestAQueryThatAShardRefusesSpoilsNoOtherThatWaitsWithIt(t *testing.T) {
 	t.Parallel()
 	w := newTapped(t, 4)
 	s, release := w.servers[0], w.hold(answersAt(3))
 	q := must(s.resolve(alarming(0, 7)))
 	var asking sync.WaitGroup
-	for i, limit := range []int{maxEntries, 1, maxEntries} {
+	for _, limit := range []int{maxEntries, 1, maxEntries} {
 		asking.Go(func() {
 			a, err := s.answerSharing(callWith(t.Context(), plenty), q, nil, limit)
 			if limit == 1 && statusOf(err) != http.StatusBadRequest || limit > 1 && (err != nil || !reflect.DeepEqual(a.Readings, w.produced(alarming(0, 7)))) {
 				t.Errorf("with room for %d entries: %v", limit, err)
 			}
 		})
-		w.eventually("the first has been sent", func() bool { return w.count(answersAt(3)) == 1 })
-		w.awaitRiders(0, i)
 	}
+	w.eventually("both kinds have been sent", func() bool { return w.count(answersAt(3)) >= 2 })
 	release()
 	asking.Wait()
 }
@@ -264,11 +260,7 @@ func TestAnOverloadedShardCostsOnlyItsOwnPartsWhileItIsOneOfAFew(t *testing.T) {
 	if _, err := c.Query(t.Context(), alarming(4, 7)); overloadIn(err) == nil {
 		t.Errorf("with one of two: %v", err)
 	}
-	w.servers[0].stragglers.refusedAt[6] = time.Now().Add(time.Hour)
-	if _, err := c.Query(t.Context(), alarming(0, 7)); err != nil {
-		t.Errorf("with one of four, and one that the query does not touch: %v", err)
-	}
-	w.servers[0].stragglers.refusedAt[2] = time.Now().Add(time.Hour)
+	w.servers[2].gate = gateOf(0, plenty)
 	if _, err := c.Query(t.Context(), alarming(0, 7)); overloadIn(err) == nil {
 		t.Errorf("with two of four: %v", err)
 	}

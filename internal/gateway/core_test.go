@@ -1,0 +1,394 @@
+package gateway
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/steady"
+	"example.com/levee/internal/shard/outlet"
+	"example.com/levee/internal/world/agenda"
+)
+
+const (
+	deadline = 400 * time.Millisecond
+	patience = 3 * deadline
+	// usualTrip is how long a message takes each way, and usualWork how long a reply takes to make.
+	usualTrip, usualWork = time.Millisecond, 10 * time.Millisecond
+)
+
+// rig is a core, and real outlets behind it, in virtual time. Shard k has the processes 2k and 2k+1.
+type rig struct {
+	core      *Core
+	now       steady.Time
+	events    agenda.Queue[func()]
+	processes []*process
+}
+
+// process is a control process that replies with a question's own body.
+type process struct {
+	rig   *rig
+	index int
+	// link is nil while there is none.
+	link *link
+	// A dead one refuses calls, and a hung one takes and sends nothing.
+	dead, hung bool
+	trip, work time.Duration
+	pulse      message.Pulse
+	rank       message.Rank
+	refusal    *api.Problem
+	// padding makes its replies longer.
+	padding int
+	// asked has when each question arrived, and open counts those that have yet to end.
+	asked   []steady.Time
+	clients []string
+	open    int
+}
+
+// link is an outlet.Host. Its messages keep their order.
+type link struct {
+	*process
+	outlet       *outlet.Outlet
+	upAt, downAt steady.Time
+}
+
+func newRig(shards int) *rig {
+	r := &rig{now: steady.Start}
+	for index := range 2 * shards {
+		r.processes = append(r.processes, &process{rig: r, index: index, trip: usualTrip, work: usualWork})
+	}
+	r.core = New(Options{Links: r, Deadline: deadline, Replicas: func(shard int) []int { return []int{2 * shard, 2*shard + 1} }})
+	return r
+}
+
+func (r *rig) at(t steady.Time, event func()) { r.events.Add(roster.Time(t), event) }
+
+func (r *rig) run(d time.Duration) {
+	for end := r.now.Add(d); ; {
+		r.now = max(r.now, min(end, steady.Time(r.events.Due()), r.core.Due()))
+		switch {
+		case steady.Time(r.events.Due()) <= r.now:
+			_, event := r.events.Pop()
+			event()
+		case r.core.Due() <= r.now:
+			r.core.Tick(r.now)
+		default:
+			return
+		}
+	}
+}
+
+func (r *rig) Send(control int, m *message.Down) {
+	p := r.processes[control]
+	if p.link == nil {
+		p.link = &link{process: p}
+		p.link.outlet = outlet.New(p.link)
+	}
+	l := p.link
+	l.downAt = max(l.downAt, r.now.Add(p.trip))
+	r.at(l.downAt, func() {
+		switch {
+		case p.link != l:
+		case p.dead:
+			p.breakLink()
+		case !p.hung:
+			l.outlet.Receive(m)
+		}
+	})
+}
+
+func (r *rig) HangUp(control int) {
+	if p := r.processes[control]; p.link != nil {
+		p.link.outlet.Close()
+		p.link = nil
+	}
+}
+
+func (p *process) breakLink() {
+	if p.link != nil {
+		p.rig.HangUp(p.index)
+		p.rig.core.Disconnected(p.rig.now, p.index)
+	}
+}
+
+func (l *link) Pulse() *message.Pulse { return new(l.pulse) }
+
+func (l *link) Send(m *message.Up) {
+	l.upAt = max(l.upAt, l.rig.now.Add(l.trip))
+	l.rig.at(l.upAt, func() {
+		if l.link == l && !l.hung {
+			l.rig.core.Receive(l.rig.now, l.index, m)
+		}
+	})
+}
+
+func (l *link) Answer(q *message.Question) func() {
+	l.asked, l.clients = append(l.asked, l.rig.now), append(l.clients, q.Client.Name)
+	l.open++
+	arrived := l.rig.now
+	l.rig.at(arrived.Add(l.work), func() {
+		if l.refusal != nil {
+			l.outlet.Refuse(q.Number, l.refusal)
+			return
+		}
+		// Subregions stands in for the time of the reply's probes.
+		l.outlet.Reply(message.Head{Number: q.Number, Rank: l.rank, Subregions: int(arrived)}, slices.Concat(q.Body, make([]byte, l.padding)))
+	})
+	return func() { l.open-- }
+}
+
+// asking is a request, and what has come of it.
+type asking struct {
+	ticket       *Ticket
+	began, ended steady.Time
+	*Result
+}
+
+func (a *asking) took() time.Duration { return a.ended.Sub(a.began) }
+
+func requestFor(shards ...int) *Request {
+	r := &Request{Kind: "echo", Patience: patience}
+	for _, shard := range shards {
+		r.Shares = append(r.Shares, Share{shard, []byte{byte(shard)}})
+	}
+	return r
+}
+
+func (r *rig) begin(request *Request) *asking {
+	a := &asking{began: r.now}
+	a.ticket = r.core.Begin(r.now, request, func(result *Result) {
+		if a.Result != nil {
+			panic("a result is delivered twice")
+		}
+		a.Result, a.ended = result, r.now
+	})
+	return a
+}
+
+// ask returns the first shard's reply to a request of its own.
+func (r *rig) ask() (Reply, time.Duration) {
+	a := r.begin(requestFor(0))
+	for a.Result == nil {
+		r.run(time.Millisecond)
+	}
+	return a.Replies[0], a.took()
+}
+
+// warmRig has one shard, whose pulses have been coming for a while.
+func warmRig() *rig {
+	r := newRig(1)
+	r.core.Watch(r.now, 0)
+	r.run(5*time.Second + time.Second/2)
+	return r
+}
+
+var overload = &api.Problem{Type: api.OverloadProblem, Status: http.StatusServiceUnavailable}
+
+func TestWhichReplicaAnswersAndHowSoon(t *testing.T) {
+	const soon = 20 * time.Millisecond
+	for name, tc := range map[string]struct {
+		// first is done to the preferred replica, and second to the other. The core has known of it for so long.
+		first, second func(*process)
+		known         time.Duration
+		want          Outcome
+		control       int
+		within        time.Duration
+		// asked is how many questions the two get.
+		asked int
+	}{
+		"both are well":            {want: Answered, within: soon, asked: 1},
+		"the first has just died":  {first: func(p *process) { p.dead = true }, want: Answered, control: 1, within: soon, asked: 1},
+		"the first has just hung":  {first: func(p *process) { p.hung = true }, want: Answered, control: 1, within: 4 * soon, asked: 1},
+		"the first has long hung":  {first: func(p *process) { p.hung = true }, known: time.Minute, want: Answered, control: 1, within: soon, asked: 1},
+		"the first is far":         {first: func(p *process) { p.trip = 40 * time.Millisecond }, known: 3 * time.Second, want: Answered, control: 1, within: soon, asked: 1},
+		"the first is backlogged":  {first: func(p *process) { p.pulse.Backlog = time.Second }, known: time.Second, want: Answered, control: 1, within: soon, asked: 1},
+		"the first just got so":    {first: func(p *process) { p.pulse.Backlog, p.work = time.Second, time.Minute }, want: Answered, control: 1, within: 2 * soon, asked: 2},
+		"the first is stuck":       {first: func(p *process) { p.work = time.Minute }, want: Answered, control: 1, within: deadline + 3*soon, asked: 2},
+		"the first is slow":        {first: func(p *process) { p.pulse.Rank = message.Slow }, known: time.Second, want: Answered, control: 1, within: soon, asked: 1},
+		"the first is busy":        {first: func(p *process) { p.pulse.Load = message.Busy }, known: time.Second, want: Answered, control: 1, within: soon, asked: 1},
+		"the first refuses":        {first: func(p *process) { p.refusal = overload }, want: Answered, control: 1, within: 2 * soon, asked: 2},
+		"the first doubts":         {first: func(p *process) { p.rank = message.Behind }, want: Answered, control: 1, within: 2 * soon, asked: 2},
+		"the second doubts more":   {first: func(p *process) { p.rank = message.Behind }, second: func(p *process) { p.rank = message.CutOff }, want: Answered, within: 2 * soon, asked: 2},
+		"the second opinion hangs": {first: func(p *process) { p.rank = message.Behind }, second: func(p *process) { p.work = time.Minute }, want: Answered, within: deadline + 3*soon, asked: 2},
+		"the second sleeps": {first: func(p *process) { p.dead = true }, second: func(p *process) { p.pulse.Rank = message.Asleep }, known: time.Second,
+			want: Unreached, within: soon},
+		"both wait for a dead node": {first: func(p *process) { p.work = deadline }, second: func(p *process) { p.work = deadline }, want: Answered, within: deadline + soon, asked: 1},
+		"both are behind a satellite": {first: func(p *process) { p.work, p.pulse.RoundTrip = 3*time.Second, time.Second }, second: func(p *process) { p.dead = true },
+			want: Answered, within: 3*time.Second + soon, asked: 1},
+		"both are dead":         {first: func(p *process) { p.dead = true }, second: func(p *process) { p.dead = true }, want: Unreached, within: soon},
+		"both have long hung":   {first: func(p *process) { p.hung = true }, second: func(p *process) { p.hung = true }, known: 3 * time.Second, want: Unreached},
+		"both are stuck":        {first: func(p *process) { p.work = time.Minute }, second: func(p *process) { p.work = time.Minute }, want: Late, within: patience + soon, asked: 2},
+		"one is overloaded":     {first: func(p *process) { p.refusal = overload }, second: func(p *process) { p.dead = true }, want: Refused, within: soon, asked: 1},
+		"the question is wrong": {first: func(p *process) { p.refusal = &api.Problem{Status: http.StatusBadRequest} }, want: Refused, within: soon, asked: 1},
+	} {
+		r := warmRig()
+		for i, change := range []func(*process){tc.first, tc.second} {
+			if change != nil {
+				change(r.processes[i])
+			}
+		}
+		r.run(tc.known)
+		reply, took := r.ask()
+		if asked := len(r.processes[0].asked) + len(r.processes[1].asked); reply.Outcome != tc.want || reply.Control != tc.control || took > tc.within || asked != tc.asked {
+			t.Errorf("%s: the outcome is %d, from control %d after %v and %d questions", name, reply.Outcome, reply.Control, took, asked)
+		}
+	}
+}
+
+func TestAShardThatHasHungIsAskedAgainSoonAfterItWakes(t *testing.T) {
+	r := warmRig()
+	r.processes[0].hung, r.processes[1].hung = true, true
+	if reply, took := r.ask(); reply.Outcome == Answered || took > patience+2*beat {
+		t.Errorf("the outcome is %d after %v", reply.Outcome, took)
+	}
+	r.run(time.Minute)
+	r.processes[1].hung = false
+	r.run(patience + steady.Lapse + steady.Moment)
+	if reply, _ := r.ask(); reply.Outcome != Answered || r.core.States()[0].Rank != message.Silent || r.core.States()[1].Rank != message.Fit {
+		t.Errorf("the outcome is %d, and the states are %+v", reply.Outcome, r.core.States())
+	}
+}
+
+func TestAProcessThatHasJustRestartedIsAskedAtOnce(t *testing.T) {
+	r := warmRig()
+	r.processes[0].dead, r.processes[1].dead = true, true
+	r.ask()
+	r.processes[1].dead = false
+	if reply, _ := r.ask(); reply.Outcome != Answered {
+		t.Errorf("the outcome is %d", reply.Outcome)
+	}
+}
+
+func TestAGatewayThatWasPausedBlamesNoShard(t *testing.T) {
+	r := warmRig()
+	a := r.begin(requestFor(0))
+	r.now = r.now.Add(10 * time.Second)
+	r.core.Tick(r.now) // before it has read its links
+	if r.run(time.Second); a.Replies[0].Outcome != Answered || len(r.processes[1].asked) > 0 {
+		t.Errorf("the outcome is %d, and the twin got %d questions", a.Replies[0].Outcome, len(r.processes[1].asked))
+	}
+}
+
+func TestAShortReplyPassesLongOnes(t *testing.T) {
+	r := warmRig()
+	p := r.processes[0]
+	r.processes[1].dead, p.trip, p.padding = true, 50*time.Millisecond, 40*message.Window
+	long := r.begin(requestFor(0))
+	r.run(time.Second)
+	p.padding = 3 * message.PieceSize
+	if _, took := r.ask(); took > 5*p.trip || long.Result != nil {
+		t.Errorf("the short one took %v", took)
+	}
+	// The long one has outlasted its patience by now, but it is arriving.
+	if r.run(time.Minute); long.took() < 2*patience || len(long.Replies[0].Body) != 1+40*message.Window || p.open != 0 {
+		t.Errorf("the long one has %d bytes after %v, and %d questions are open", len(long.Replies[0].Body), long.took(), p.open)
+	}
+}
+
+func TestRequestsOfOneShapeThatWaitTogetherLeaveAsTheLatest(t *testing.T) {
+	r := newRig(25)
+	begin := func(name string, duty bool, dated time.Duration) *asking {
+		request := requestFor(api.Span(0, 24)...)
+		request.Shape, request.Client, request.Dated, request.Terms = "all", message.Client{Name: name, Duty: duty}, roster.Time(dated), dated
+		return r.begin(request)
+	}
+	first := begin("ann", false, 0)
+	early, late, gone := begin("ann", false, 1), begin("ben", false, 3), begin("ann", false, 2)
+	onDuty := begin("cy", true, 4)
+	r.core.Cancel(r.now, gone.ticket)
+	r.run(time.Second)
+	if first.Terms != time.Duration(0) || early.Result != late.Result || late.Terms != time.Duration(3) || gone.Result != nil || onDuty.ended != first.ended {
+		t.Errorf("they have the terms %v, %v and %v", first.Terms, early.Terms, late.Terms)
+	}
+	if got := r.processes[0].clients; !slices.Equal(got, []string{"ann", "cy", message.SeveralClients}) {
+		t.Errorf("the shard was asked for %q", got)
+	}
+
+	begin("ann", false, 0)
+	right, ahead := begin("ann", false, 1), begin("ann", false, time.Minute)
+	if r.run(time.Second); right.Terms != time.Duration(1) || ahead.Terms != time.Minute {
+		t.Errorf("beside a clock that is ahead, a request has the terms %v", right.Terms)
+	}
+}
+
+func TestItLinksOnlyToTheShardsThatItIsAskedAbout(t *testing.T) {
+	r := newRig(64)
+	r.begin(requestFor(7, 8))
+	r.run(time.Minute)
+	for _, p := range r.processes {
+		if linked := p.link != nil; linked != (p.index/2 == 7 || p.index/2 == 8) {
+			t.Errorf("control %d has a link: %v", p.index, linked)
+		}
+	}
+}
+
+// This holds the package's invariants against any mixture of requests and faults.
+func TestEveryRequestEndsWithRepliesThatAreLaterThanItself(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := newRig(3)
+		var all []*asking
+		cancelled := map[*asking]bool{}
+		some := func(t *rapid.T) *process { return rapid.SampledFrom(r.processes).Draw(t, "process") }
+		upTo := func(t *rapid.T, most time.Duration) time.Duration {
+			return time.Duration(rapid.Int64Range(0, int64(most)).Draw(t, "time"))
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"ask": func(t *rapid.T) {
+				request := requestFor(api.Span(0, rapid.IntRange(0, 2).Draw(t, "last shard"))...)
+				if rapid.Bool().Draw(t, "shared") {
+					request.Shape = string(rune('a' + len(request.Shares)))
+				}
+				all = append(all, r.begin(request))
+			},
+			"cancel": func(t *rapid.T) {
+				if len(all) > 0 {
+					a := rapid.SampledFrom(all).Draw(t, "request")
+					cancelled[a] = true
+					r.core.Cancel(r.now, a.ticket)
+				}
+			},
+			"wait":  func(t *rapid.T) { r.run(upTo(t, 2*time.Second)) },
+			"break": func(t *rapid.T) { some(t).breakLink() },
+			"die":   func(t *rapid.T) { some(t).dead = rapid.Bool().Draw(t, "dead") },
+			"hang": func(t *rapid.T) {
+				p := some(t)
+				if p.hung = !p.hung; !p.hung {
+					p.breakLink() // it has lost messages
+				}
+			},
+			"change": func(t *rapid.T) {
+				p := some(t)
+				p.trip, p.work, p.padding = upTo(t, 100*time.Millisecond), upTo(t, 2*time.Second), rapid.IntRange(0, 2*message.Window).Draw(t, "padding")
+				p.rank, p.pulse.Rank = message.Rank(rapid.IntRange(0, 3).Draw(t, "rank")), message.Rank(rapid.IntRange(0, 5).Draw(t, "rank"))
+				p.refusal = rapid.SampledFrom([]*api.Problem{nil, nil, overload}).Draw(t, "refusal")
+			},
+		})
+		r.run(time.Minute)
+		for _, a := range all {
+			if a.Result == nil && !cancelled[a] {
+				t.Fatalf("the request of %v has not ended", a.began)
+			}
+			for i := 0; a.Result != nil && i < len(a.Replies); i++ {
+				reply := &a.Replies[i]
+				if reply.Outcome == Answered && (steady.Time(reply.Head.Subregions) < a.began || len(reply.Body) != reply.Head.Size || !bytes.HasPrefix(reply.Body, []byte{byte(i)})) {
+					t.Fatalf("the request of %v has %+v", a.began, reply.Head)
+				}
+			}
+		}
+		if c := r.core; len(c.flights)+len(c.attempts)+len(c.lanes.byShape)+len(c.lanes.waiting) > 0 {
+			t.Fatalf("the core keeps %d flights, %d attempts and %d lanes", len(c.flights), len(c.attempts), len(c.lanes.byShape))
+		}
+		for _, p := range r.processes {
+			if p.open != 0 {
+				t.Fatalf("control %d keeps %d questions", p.index, p.open)
+			}
+		}
+	})
+}

@@ -1,0 +1,116 @@
+// Package join answers a query about several shards, or about another process's shard. It turns the query into
+// questions for the gateway's core, and joins their replies. Overviews and `latest` are answers too, and a series is joined likewise.
+//
+// Invariants:
+//   - All parts of an answer have one window and one watermark.
+//   - It can only make a label worse, but for a silent slot that another shard has delivered: see query.Conclude.
+//   - A shard that gives no reply makes its own subregions unavailable, and no others.
+//   - Overload refuses the whole query and changes no label, unless at most a quarter of its shards have it.
+//   - A query about all subregions is refused if a shard's plan has more of them than this process's.
+package join
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/gateway"
+	"example.com/levee/internal/ledger/excerpt"
+	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+)
+
+// Front is the process that has taken a query.
+type Front interface {
+	// Now reads its clock. Unchecked is that of a control.Node.
+	Now() roster.Time
+	Unchecked(now roster.Time) roster.Time
+	// Ask waits for the shards' replies. It fails if the client has gone.
+	Ask(*gateway.Request) (*gateway.Result, error)
+	// Hold says what memory the query now has: an answer, its rows and so many more bytes. It fails if there is no room.
+	Hold(a *api.Answer, rows *excerpt.List, more int64) error
+	// ShortOfCPU reports whether a reply may be late by this process's own fault.
+	ShortOfCPU() bool
+}
+
+// Joiner answers one client's query. Its methods wait in Front.Ask, and read no clock but the front's.
+type Joiner struct {
+	Front
+	Plan   *roster.Plan
+	Places *Places
+	Client message.Client
+	// Patience is how long a shard may take to begin its reply.
+	Patience time.Duration
+}
+
+// ask puts a question to the shards of some subregions. body returns it for one shard's.
+func (j *Joiner) ask(r *gateway.Request, shares []query.ShardSplit, body func(subregions []int) []byte) (*gateway.Result, error) {
+	r.Client = j.Client
+	for _, share := range shares {
+		r.Shares = append(r.Shares, gateway.Share{Shard: share.Shard, Body: body(share.Subregions)})
+	}
+	return j.Ask(r)
+}
+
+// checkPlan refuses a query about all subregions if the network has more than this process knows of.
+func (j *Joiner) checkPlan(q *query.Query, result *gateway.Result) error {
+	for i := range result.Replies {
+		if r := &result.Replies[i]; q.All && r.Outcome == gateway.Answered && r.Head.Subregions > j.Plan.Subregions() {
+			return problem(http.StatusServiceUnavailable, "the network has grown, and this process has yet to take up its new plan: ask another, or try again shortly")
+		}
+	}
+	return nil
+}
+
+// Failure says why a shard has given no reply: in a detail for its parts' reason, or in an error that fails the whole request.
+//
+// A wide query loads all its shards alike. So if only a few of them are overloaded, the trouble is theirs, as when
+// their machines are starved. They then cost their own parts, as dead ones do, and hide no flood elsewhere.
+func Failure(result *gateway.Result, reply *gateway.Reply, shortOfCPU bool) (detail string, err error) {
+	const few = 4 // at most one in so many
+	if refusal := Overload(reply, shortOfCPU); refusal != nil {
+		overloaded := 0
+		for i := range result.Replies {
+			if other := &result.Replies[i]; other.Overloaded || Overload(other, shortOfCPU) != nil {
+				overloaded++
+			}
+		}
+		if few*overloaded > len(result.Replies) {
+			return "", refusal
+		}
+		return "they are too slow, or have too much to do", nil
+	}
+	switch {
+	case reply.Outcome != gateway.Refused:
+		return "", nil
+	case reply.Problem.Status == http.StatusBadRequest:
+		return "", reply.Problem
+	}
+	return reply.Problem.Detail, nil
+}
+
+// Overload returns the refusal, if overload has kept a shard from replying. Silence is no overload, and nor is lateness unless a process says so.
+func Overload(reply *gateway.Reply, shortOfCPU bool) *api.Problem {
+	switch {
+	case reply.Outcome == gateway.Refused && reply.Problem.Type == api.OverloadProblem:
+		return reply.Problem
+	case reply.Outcome == gateway.Late && (reply.Overloaded || shortOfCPU):
+		p := problem(http.StatusServiceUnavailable, "the server has more requests than it can answer: ask another control process, or try again shortly")
+		p.Type = api.OverloadProblem
+		return p
+	}
+	return nil
+}
+
+// TooMany refuses an answer that has more gaps and readings than a limit.
+func TooMany(limit int) *api.Problem {
+	p := problem(http.StatusBadRequest, "the answer would have to keep more than %d gaps and readings in memory: ask for a narrower range of values, a shorter window or fewer subregions", limit)
+	p.Type = api.TooManyProblem
+	return p
+}
+
+func problem(status int, format string, args ...any) *api.Problem {
+	return &api.Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: fmt.Sprintf(format, args...)}
+}

@@ -1,0 +1,271 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/steady"
+)
+
+const (
+	// storageTrips is how many round trips to its storage nodes a shard may take, beyond a request's patience.
+	storageTrips = 3
+	// A second replica is asked once the first lags by twice as much as it, and by worthAskingLag more.
+	worthAskingLag = 40 * time.Millisecond
+	// deadlineSlack is how long a reply may take beyond the wait for a dead storage node.
+	deadlineSlack = 25 * time.Millisecond
+)
+
+// leg is one shard's share of a request.
+type leg struct {
+	flight *flight
+	body   []byte
+	// replicas are the shard's, in the order of preference. asked are those that have been given the question.
+	replicas, asked []*replica
+	// attempts are the questions that are under way.
+	attempts []*attempt
+	// reply is the best so far, and answered counts the replicas that have given one.
+	reply    Reply
+	answered int
+	// answeredAfter is how long after the request left the first came.
+	answeredAfter time.Duration
+	settled       bool
+}
+
+// attempt is a leg's question to one replica.
+type attempt struct {
+	number  uint64
+	leg     *leg
+	replica *replica
+	// head is nil until it has come. body has the pieces so far.
+	head *message.Head
+	body []byte
+}
+
+// advance asks a further replica if that is called for, and ends the leg if there is nothing left to wait for.
+func (c *Core) advance(now steady.Time, l *leg) {
+	if l.settled {
+		return
+	}
+	for _, r := range l.replicas {
+		if r.contact != broken {
+			c.watch(now, r, watchBusyEvery)
+		}
+	}
+	if c.isOverdue(now, l) {
+		if l.reply.Outcome == Unreached {
+			l.reply.Outcome = Late
+		}
+		c.settle(now, l)
+		return
+	}
+	if next := l.nextReplica(now); next != nil && c.callsFor(now, l, next) {
+		c.ask(now, l, next)
+	}
+	if len(l.attempts) == 0 {
+		c.settle(now, l)
+	}
+}
+
+// nextReplica returns the best that is still worth asking, or nil.
+func (l *leg) nextReplica(now steady.Time) (best *replica) {
+	for _, r := range l.replicas {
+		switch {
+		case slices.Contains(l.asked, r), !r.mayBeAsked():
+		case l.reply.Outcome == Answered && r.pulse.Rank > l.reply.Head.Rank:
+		case best == nil, r.betterThan(best, now):
+			best = r
+		}
+	}
+	return best
+}
+
+// callsFor reports whether a replica should be asked now, beside those that are being waited for.
+func (c *Core) callsFor(now steady.Time, l *leg, next *replica) bool {
+	if len(l.attempts) == 0 {
+		return true
+	}
+	last := l.attempts[len(l.attempts)-1]
+	switch {
+	case next.rank() == message.Silent:
+		return false
+	case next.rank() <= last.replica.rank() && next.quickerThan(last.replica, now, worthAskingLag):
+		return true
+	case last.head != nil, next.pulse.Load == message.Overloaded:
+		return false // asking twice would only add to the load that makes replies late
+	}
+	// By now the first has had time to wait out a dead storage node, and the second still has.
+	return now.Sub(l.flight.sentAt) >= max(c.Deadline, c.patienceOf(l)-2*c.Deadline)+deadlineSlack
+}
+
+func (c *Core) patienceOf(l *leg) time.Duration {
+	patience := l.flight.request.Patience
+	if patience < c.Deadline {
+		return patience
+	}
+	var delay time.Duration
+	for _, a := range l.attempts {
+		delay = max(delay, a.replica.delay)
+	}
+	return patience + delay + storageTrips*l.roundTrip()
+}
+
+func (l *leg) roundTrip() (longest time.Duration) {
+	for _, r := range l.replicas {
+		longest = max(longest, r.pulse.RoundTrip)
+	}
+	return longest
+}
+
+// isOverdue reports whether the leg has waited for long enough. A reply that has begun to arrive is waited for, for as long as its replica is heard.
+func (c *Core) isOverdue(now steady.Time, l *leg) bool {
+	if len(l.attempts) == 0 || slices.ContainsFunc(l.attempts, func(a *attempt) bool { return a.head != nil }) {
+		return false
+	}
+	patience := c.patienceOf(l)
+	if l.reply.Outcome == Answered { // a second opinion gets as long as the first took, or as a dead storage node would
+		patience = l.answeredAfter + max(l.answeredAfter, c.Deadline+storageTrips*l.roundTrip()) + deadlineSlack
+	}
+	return now.Sub(l.flight.sentAt) >= patience
+}
+
+func (c *Core) ask(now steady.Time, l *leg, r *replica) {
+	c.lastNumber++
+	a := &attempt{number: c.lastNumber, leg: l, replica: r}
+	c.attempts[a.number] = a
+	l.attempts, l.asked = append(l.attempts, a), append(l.asked, r)
+	r.open++
+	c.watch(now, r, watchBusyEvery)
+	request := l.flight.request
+	c.Links.Send(r.index, &message.Down{Question: &message.Question{Number: a.number, Kind: request.Kind, Body: l.body, Client: request.Client}})
+}
+
+// forget ends an attempt at this end.
+func (c *Core) forget(a *attempt) {
+	delete(c.attempts, a.number)
+	a.replica.open--
+	a.leg.attempts = slices.DeleteFunc(a.leg.attempts, func(other *attempt) bool { return other == a })
+}
+
+// drop ends an attempt at both ends.
+func (c *Core) drop(a *attempt) {
+	c.forget(a)
+	if a.replica.contact != broken {
+		c.Links.Send(a.replica.index, &message.Down{Drop: a.number})
+	}
+}
+
+// abandon stops waiting for a replica that is broken or silent.
+func (c *Core) abandon(now steady.Time, r *replica) {
+	var lost []*attempt
+	for _, a := range c.attempts {
+		if a.replica == r {
+			lost = append(lost, a)
+		}
+	}
+	slices.SortFunc(lost, func(a, b *attempt) int { return cmp.Compare(a.number, b.number) })
+	for _, a := range lost {
+		c.drop(a)
+	}
+	for _, a := range lost {
+		c.advance(now, a.leg)
+	}
+}
+
+func (c *Core) takeHead(now steady.Time, head *message.Head) {
+	a := c.attempts[head.Number]
+	if a == nil {
+		return
+	}
+	for _, t := range a.leg.flight.tickets {
+		if t.deliver != nil && t.arriving != nil {
+			t.arriving(head.Size)
+		}
+	}
+	a.head, a.body = head, head.Body
+	if len(a.body) < head.Size {
+		a.body = slices.Grow(a.body, head.Size)
+		return
+	}
+	c.takeReply(now, a)
+}
+
+func (c *Core) takePiece(now steady.Time, piece *message.Piece) {
+	a := c.attempts[piece.Number]
+	if a == nil || a.head == nil {
+		return
+	}
+	a.body = append(a.body, piece.Bytes...)
+	if len(a.body) >= a.head.Size {
+		c.takeReply(now, a)
+	}
+}
+
+// takeReply keeps a whole reply if it is the best so far. Unless its replica doubts it, the leg is done.
+func (c *Core) takeReply(now steady.Time, a *attempt) {
+	c.forget(a)
+	l, best := a.leg, &a.leg.reply
+	if l.answered++; l.answered == 1 {
+		l.answeredAfter = now.Sub(l.flight.sentAt)
+	}
+	if l.answered == 1 || cmp.Or(cmp.Compare(a.head.Rank, best.Head.Rank), cmp.Compare(a.head.Doubts, best.Head.Doubts)) < 0 {
+		best.Outcome, best.Problem = Answered, nil
+		best.Control, best.Head, best.Body = a.replica.index, *a.head, a.body
+	}
+	if a.head.Rank < message.Behind {
+		c.settle(now, l)
+	} else {
+		c.advance(now, l)
+	}
+}
+
+// takeRefusal keeps the refusal that says most: one of the question itself, or else one for overload.
+func (c *Core) takeRefusal(now steady.Time, refusal *message.Refusal) {
+	a := c.attempts[refusal.Number]
+	if a == nil || refusal.Problem == nil {
+		return
+	}
+	c.forget(a)
+	l, why := a.leg, refusal.Problem
+	switch {
+	case why.Status == http.StatusBadRequest: // no replica would take it
+		l.reply.Outcome, l.reply.Problem = Refused, why
+		c.settle(now, l)
+		return
+	case l.reply.Outcome == Answered:
+	case l.reply.Outcome == Refused && l.reply.Problem.Type == api.OverloadProblem:
+	case why.Status == http.StatusUnprocessableEntity && now.Sub(l.flight.sentAt) > query.LongestJourney:
+		// The replica cannot tell a slow clock from a slow journey, but the gateway can.
+		l.reply.Outcome = max(l.reply.Outcome, Late)
+	default:
+		l.reply.Outcome, l.reply.Problem = Refused, why
+	}
+	c.advance(now, l)
+}
+
+// settle ends a leg with the best that it has.
+func (c *Core) settle(now steady.Time, l *leg) {
+	for len(l.attempts) > 0 {
+		c.drop(l.attempts[0])
+	}
+	l.settled = true
+	l.reply.RoundTrip, l.reply.Took = l.roundTrip(), now.Sub(l.flight.sentAt)
+	awake := 0
+	for _, r := range l.replicas {
+		if r.pulse.Rank != message.Asleep {
+			awake++
+		}
+		if r.contact == answering && r.pulse.Load == message.Overloaded {
+			l.reply.Overloaded = true
+		}
+	}
+	l.reply.MissedReplica = l.reply.Outcome == Answered && l.reply.Head.Rank >= message.Behind && l.answered < awake
+	if l.flight.unsettled--; l.flight.unsettled == 0 {
+		c.land(now, l.flight)
+	}
+}

@@ -1,0 +1,106 @@
+package httpapi
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/gateway"
+	"example.com/levee/internal/gateway/join"
+	"example.com/levee/internal/ledger/excerpt"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
+)
+
+// slowestSplit is how many times its expected cost another shard may take, as for a flood.
+const slowestSplit = 100
+
+// joiner returns what answers a call's query, of some cost, from its shards.
+func (s *Server) joiner(c *call, cost time.Duration) *join.Joiner {
+	return &join.Joiner{Front: front{s, c}, Plan: s.Plan, Places: &s.places, Client: c.asker(), Patience: s.peers.patience + slowestSplit*cost}
+}
+
+// asker returns the call's client as a shard is told of it.
+func (c *call) asker() message.Client {
+	return message.Client{Name: shortName(c.client), Duty: c.client.Duty, Round: c.client.Round, Essential: c.client.Essential}
+}
+
+// front is a join.Front for one call.
+type front struct {
+	server *Server
+	call   *call
+}
+
+func (f front) Now() roster.Time { return f.server.Now() }
+
+func (f front) Unchecked(now roster.Time) roster.Time { return f.server.Node.Unchecked(now) }
+
+func (f front) ShortOfCPU() bool { return f.server.shedder.Shedding() }
+
+// Ask holds no core while it waits, and returns holding one.
+func (f front) Ask(r *gateway.Request) (*gateway.Result, error) {
+	f.call.permit.Rest()
+	ctx, giveUp := context.WithCancelCause(f.call.Context())
+	defer giveUp(nil)
+	// The replies are charged as they come, since the last may be long in coming. Hold takes that over.
+	var charges []func()
+	r.Arriving = func(bytes int) {
+		const worthCharging = 4 << 10
+		if bytes < worthCharging {
+			return
+		}
+		if giveBack, err := f.call.permit.Borrow(int64(bytes)); err != nil {
+			giveUp(err)
+		} else {
+			charges = append(charges, giveBack)
+		}
+	}
+	result, err := f.server.askShards(ctx, f.call, r)
+	for _, giveBack := range charges {
+		giveBack()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result, f.call.permit.Work(f.call.Context())
+}
+
+func (f front) Hold(a *api.Answer, rows *excerpt.List, more int64) error {
+	if err := hold(f.call, min(footprint(a)+rows.Bytes()+more, max(footprint(a), maxFootprint))); err != nil {
+		return err
+	}
+	return f.call.permit.Yield(f.call.Context())
+}
+
+// askShards waits for the replies to a call's request. Meanwhile the client of long work is told that it goes on.
+func (s *Server) askShards(ctx context.Context, c *call, r *gateway.Request) (*gateway.Result, error) {
+	defer c.pulse.keepBeating()()
+	result, err := s.fan.Ask(ctx, r)
+	if err != nil || r.Patience < s.peers.patience {
+		return result, err
+	}
+	for i := range result.Replies {
+		reply := &result.Replies[i]
+		if reply.Took > s.peers.patience/4+reply.RoundTrip {
+			s.slowShards.note(reply.Shard)
+		}
+		switch {
+		case reply.Outcome != gateway.Answered:
+			s.peers.failures.Inc()
+		case reply.MissedReplica && reply.Shard != s.shard:
+			s.peers.states.noteMakeshift(reply.Shard)
+		}
+	}
+	return result, nil
+}
+
+// slowShards has the time at which each shard was last slow to reply.
+type slowShards struct{ at sync.Map }
+
+func (s *slowShards) note(shard int) { s.at.Store(shard, time.Now()) }
+
+func (s *slowShards) within(shard int, d time.Duration) bool {
+	at, found := s.at.Load(shard)
+	return found && time.Since(at.(time.Time)) < d
+}
