@@ -47,7 +47,7 @@ type Alarm struct {
 	Opened    Time     `json:"opened"`
 	// Raised is when the alarm last asked for attention: it opened, spread, grew or reminded.
 	Raised Time `json:"raised"`
-	// Asks is opaque, and names for Shown the asks that the list has. A webhook's event lacks it.
+	// Asks is opaque, and names for Shown the asks that the list has.
 	Asks     string   `json:"asks,omitempty"`
 	Closed   *Time    `json:"closed"`
 	Suspects []string `json:"suspects"`
@@ -161,7 +161,7 @@ func (a *Alarm) AskedAgain() bool {
 // The values of Notice.Event. After Opened, Spread, Grew and Proven the alarm wants an acknowledgement.
 const (
 	Opened = "opened"
-	// Merged says that the alarm has taken in another, which will never close.
+	// Merged is no longer sent: an alarm that another takes in gets Closed.
 	Merged = "merged"
 	Spread = "spread"
 	Grew   = "grew"
@@ -177,18 +177,24 @@ type Notice struct {
 	// ID differs between networks. One id always comes with one body, from any control process.
 	ID      string `json:"id"`
 	Network string `json:"network"`
-	Event   string `json:"event"`
+	// Shard is the one that has the alarm.
+	Shard int    `json:"shard"`
+	Event string `json:"event"`
 	// Text is one line for people. It holds nothing that an operator wrote.
 	Text string `json:"text"`
-	// Alarm is as it was just after the event.
+	// Alarm is as it was when the event was posted. Of two events about it, the one with the higher Version is the newer.
 	Alarm Alarm `json:"alarm"`
 	// EarlierAcknowledgements counts those that Alarm leaves out, so that an event of a long incident stays small. /v1/alarms has them all.
 	EarlierAcknowledgements int `json:"earlier_acknowledgements,omitempty"`
+	// Abridged is set if long texts and lists of names have been cut too, to stay under 20 KB.
+	Abridged bool `json:"abridged,omitempty"`
 	// OpenAlarms is set after a loss, when the end of an announced alarm may never be told. Alarm is then only a closed stand-in.
 	OpenAlarms *OpenAlarms `json:"open_alarms,omitempty"`
+	// OpenInShard takes its place in a network of several shards, and bears only on the alarms of this Shard.
+	OpenInShard *OpenAlarms `json:"open_in_shard,omitempty"`
 }
 
-// OpenAlarms lists all of a network's. An alarm that was last raised before AsOf, and is not among IDs, is closed.
+// OpenAlarms lists all of a network's or a shard's. An alarm that was last raised before AsOf, and is not among IDs, is closed.
 type OpenAlarms struct {
 	AsOf Time     `json:"as_of"`
 	IDs  []string `json:"ids"`
@@ -196,7 +202,7 @@ type OpenAlarms struct {
 
 // Webhook is how one control process's deliveries are going.
 type Webhook struct {
-	// Waiting counts the events not yet delivered, and Refused those that the
+	// Waiting counts the alarms that have news for a receiver, and Refused those that the
 	// receiver has rejected since the process started.
 	Waiting int `json:"waiting"`
 	Refused int `json:"refused"`

@@ -1790,13 +1790,16 @@ components:
       properties:
         id: {type: string}
         network: {type: string}
-        event: {type: string, enum: [opened, merged, spread, grew, proven, eased, acknowledged, closed]}
+        shard: {type: integer, description: The shard that has the alarm.}
+        event: {type: string, enum: [opened, spread, grew, proven, eased, acknowledged, closed]}
         text: {type: string}
         alarm: {$ref: "#/components/schemas/Alarm"}
-        earlier_acknowledgements: {type: integer, description: "How many the alarm leaves out, if they would take over 32 KiB. It has the latest, and /v1/alarms has all."}
+        earlier_acknowledgements: {type: integer, description: "How many the alarm leaves out, to keep the event small. It has the latest, and /v1/alarms has all."}
+        abridged: {type: boolean, description: "Set if long texts and lists of names have been cut, to stay under 20 KB."}
         open_alarms: {$ref: "#/components/schemas/OpenAlarms"}
+        open_in_shard: {$ref: "#/components/schemas/OpenAlarms"}
     OpenAlarms:
-      description: Sent after a loss, in a `closed` event whose alarm is only a stand-in. An alarm that was last raised before `as_of`, and is not in `ids`, is closed.
+      description: Sent after a loss, in a `closed` event whose alarm is only a stand-in. An alarm that was last raised before `as_of`, and is not in `ids`, is closed. As `open_in_shard`, it bears only on the alarms of that event's `shard`.
       type: object
       required: [as_of, ids]
       properties:

@@ -19,6 +19,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/roster"
 )
 
 // elsewhere is levee for somebody on another machine, who has no spare of any recovery key, and who may type something.
@@ -53,7 +54,7 @@ func secretsOf(t *testing.T, dir string) map[string][]byte {
 	operator, _ := d.Operator()
 	authority, _ := d.Authority()
 	secrets := map[string][]byte{
-		"the Authority's secret": authority.Secret[:], "its signer": authority.Signer().Seed(), "the webhook's key": []byte(authority.Webhook()),
+		"the Authority's secret": authority.Secret[:], "its signer": authority.Signer().Seed(), "the webhook's key": []byte(authority.Webhook(roster.DistrictID{})),
 		"the operator's token": []byte(operator.Access.Token), "the viewer's token": []byte(operator.Access.ViewerToken),
 	}
 	addPEM := func(name, text string) {

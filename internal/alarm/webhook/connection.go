@@ -98,40 +98,33 @@ type receiverState struct {
 	failure     string
 }
 
-// watchReceiver checks an address until ctx ends.
-func (s *Sender) watchReceiver(ctx context.Context, address string) {
-	to, err := url.Parse(address)
+// watchReceiver checks the line's address until ctx ends.
+func (l *line) watchReceiver(ctx context.Context) {
+	to, err := url.Parse(l.poster.url)
 	found := receiverState{known: err != nil || to.Scheme != "https"}
-	if s.noteReceiver(found); found.known {
+	if l.noteReceiver(found); found.known {
 		return
 	}
 	for checked := (time.Time{}); ctx.Err() == nil; sleep(ctx, recheckEvery) {
-		if found.known && s.State().Failure == "" && time.Until(found.certificate.NotAfter) > nearExpiry && time.Since(checked) < checkEvery {
+		if found.known && l.state().Failure == "" && time.Until(found.certificate.NotAfter) > nearExpiry && time.Since(checked) < checkEvery {
 			continue
 		}
-		shown, err := s.poster.connector.check(ctx, to)
+		shown, err := l.poster.connector.check(ctx, to)
 		if checked, found.failure = time.Now(), ""; err != nil && ctx.Err() == nil {
 			found.failure = err.Error()
-			s.options.Log.Warn("the webhook cannot be reached", "error", err)
+			l.log.Warn("the webhook cannot be reached", "error", err)
 		}
 		if shown != nil {
 			found.known, found.certificate = true, shown
 		}
-		s.noteReceiver(found)
+		l.noteReceiver(found)
 	}
 }
 
-func (s *Sender) noteReceiver(found receiverState) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.receiver = found
-}
-
-// Certificate returns the one that the receiver last showed, or nil if there is no https receiver. Until it has shown one, nothing is known.
-func (s *Sender) Certificate() (_ *x509.Certificate, known bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.receiver.certificate, s.receiver.known
+func (l *line) noteReceiver(found receiverState) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.receiver = found
 }
 
 func sleep(ctx context.Context, d time.Duration) {

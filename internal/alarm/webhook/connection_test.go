@@ -39,14 +39,14 @@ func secureReceiver(t *testing.T, http2 bool) (_ *httptest.Server, callers chan 
 func TestEachPostHasAConnectionOfItsOwnAndTrustsANewRoot(t *testing.T) {
 	for _, http2 := range []bool{true, false} {
 		server, callers, trust := secureReceiver(t, http2)
-		p, _ := newPoster(secret, nil, nil)
+		p, _ := newPoster(server.URL, secret, nil, nil)
 		trust()
 		to, _ := url.Parse(server.URL)
 		if _, err := p.connector.check(t.Context(), to); err != nil {
 			t.Fatal(err)
 		}
 		for range 2 {
-			if _, err := p.attempt(t.Context(), server.URL, &api.Notice{}); err != nil {
+			if err := p.post(t.Context(), &api.Notice{}).err; err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -58,15 +58,16 @@ func TestEachPostHasAConnectionOfItsOwnAndTrustsANewRoot(t *testing.T) {
 
 func TestAReceiversCertificateIsCheckedBeforeAnAlarmNeedsIt(t *testing.T) {
 	server, callers, _ := secureReceiver(t, true)
-	s, err := New(Options{URL: server.URL, Secret: secret, Log: slog.New(slog.DiscardHandler)})
+	desk := Desk{URL: server.URL, Secret: secret, Record: new(words)}
+	s, err := New(Options{Desks: func() []Desk { return []Desk{desk} }, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}
-	go s.watchReceiver(t.Context(), server.URL)
+	s.connect(t.Context())
 	for limit := time.Now().Add(time.Minute); s.State().Failure == "" && time.Now().Before(limit); {
 		time.Sleep(time.Millisecond)
 	}
-	if shown, _ := s.Certificate(); !shown.Equal(server.Certificate()) || !strings.Contains(s.State().Failure, "unknown authority") || len(callers) > 0 {
+	if shown, _ := s.Certificate(desk); !shown.Equal(server.Certificate()) || !strings.Contains(s.State().Failure, "unknown authority") || len(callers) > 0 {
 		t.Errorf("it has seen a certificate: %v; its state is %+v; it has made %d requests", shown != nil, s.State(), len(callers))
 	}
 }
@@ -74,11 +75,11 @@ func TestAReceiversCertificateIsCheckedBeforeAnAlarmNeedsIt(t *testing.T) {
 // The kernel takes connections for a receiver that is frozen. Each one that stayed open would cost a descriptor.
 func TestAHandshakeThatGetsNoAnswerIsGivenUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, _ := newPoster(secret, nil, nil)
+		p, _ := newPoster("https://127.0.0.1/hook", secret, nil, nil)
 		near, far := net.Pipe()
 		defer far.Close()
 		p.connector.current.Load().DialContext = func(context.Context, string, string) (net.Conn, error) { return near, nil }
-		if outcome, _ := p.attempt(t.Context(), "https://127.0.0.1/hook", &api.Notice{}); outcome != Failed {
+		if outcome := p.post(t.Context(), &api.Notice{}).outcome; outcome != Failed {
 			t.Fatal(outcome)
 		}
 		_ = far.SetDeadline(time.Now().Add(timeout))
@@ -90,10 +91,10 @@ func TestAHandshakeThatGetsNoAnswerIsGivenUp(t *testing.T) {
 
 // Only a dial that does so also tries all of a name's addresses in time.
 func TestTheReceiversNameIsLookedUpLikeAnyOther(t *testing.T) {
-	p, _ := newPoster(secret, nil, nil)
 	const malformed = "no..name:80" // so no name server is asked
+	p, _ := newPoster("http://"+malformed, secret, nil, nil)
 	p.connector.current.Load().Proxy = nil
-	if outcome, err := p.attempt(t.Context(), "http://"+malformed, &api.Notice{}); outcome != Failed || !dial.NamesFail() {
-		t.Errorf("it has %s with %v, and the trouble is noticed: %v", outcome, err, dial.NamesFail())
+	if r := p.post(t.Context(), &api.Notice{}); r.outcome != Failed || !dial.NamesFail() {
+		t.Errorf("it has %s with %v, and the trouble is noticed: %v", r.outcome, r.err, dial.NamesFail())
 	}
 }

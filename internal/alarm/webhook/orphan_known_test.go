@@ -1,19 +1,26 @@
 package webhook
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/platform/known"
 )
 
-// The second replica stands both for the twin, which was cut off, and for the first with its new disk.
 func TestKnownIssueAnAlarmThatOnlyALostDiskHadGetsNoEndOfItsOwn(t *testing.T) {
 	var found string
-	onDuty(t, func(d *duty, replicas [2]*replica) {
-		d.hear(replicas[0], "a:opened")
-		if d.hear(replicas[1], "b:opened b:closed"); len(d.last) > 0 {
-			found = fmt.Sprintf("the receiver hears only %q", d.events)
+	inVirtualTime(t, func(rc *receiver) {
+		sh := rc.newShard()
+		sh[:1].edit("a")
+		rc.expect(time.Minute, "a opened")
+		sh[0].stop()
+		replaced := rc.newReplica()
+		replaced.began = present()
+		replaced.start()
+		time.Sleep(time.Hour)
+		if news := rc.news(); len(news) == 0 || news[0].Event != api.Closed {
+			found = "the receiver hears only that it opened"
 		}
 	})
 	known.Issue(t, found)

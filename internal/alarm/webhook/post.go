@@ -9,41 +9,47 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"sync"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
-	"golang.org/x/sync/semaphore"
 
 	"example.com/levee/api"
 )
 
 const (
 	// timeout is the longest that Standard Webhooks advises.
-	timeout    = 30 * time.Second
-	maxBackoff = 30 * time.Second
+	timeout = 30 * time.Second
 	// maxRetryAfter keeps one reply from silencing the alarms for days.
 	maxRetryAfter = time.Hour
-	maxInFlight   = 16
-	// objectionPatience is how long a notice that the receiver objects to holds back its alarm's later ones,
-	// and how often it is tried after those.
-	objectionPatience = 2 * time.Minute
 )
 
-// poster sends one notice at a time for each caller, and retries it.
+// Outcome is what became of an attempt to deliver a notice.
+type Outcome string
+
+// The outcomes. Refused is an objection to the notice itself, and Failed is any other trouble.
+const (
+	Delivered Outcome = "delivered"
+	Failed    Outcome = "failed"
+	Refused   Outcome = "refused"
+)
+
+// reply is all that is known of how an attempt ended.
+type reply struct {
+	outcome Outcome
+	err     error
+	// turnedAway is set if the receiver surely has not acted on the notice.
+	turnedAway bool
+	// pause is how long the receiver wants to be sent nothing.
+	pause time.Duration
+}
+
+// poster makes attempts at one receiver. It is safe for concurrent use.
 type poster struct {
 	url       string
 	signer    *standardwebhooks.Webhook
 	client    *http.Client
 	connector *connector
-	inFlight  *semaphore.Weighted
-	attempted func(id string, outcome Outcome, err error)
 	stamps    timestamps
-
-	mu sync.Mutex
-	// notBefore follows from the receiver's Retry-After, which holds for every notice.
-	notBefore time.Time
 }
 
 // None takes the place of a URL, to end a network's webhook.
@@ -57,74 +63,45 @@ func CheckURL(address string) error {
 	return nil
 }
 
-func newPoster(secret string, now func() time.Time, attempted func(string, Outcome, error)) (*poster, error) {
+func newPoster(address, secret string, now func() time.Time, inDoubt func() bool) (*poster, error) {
 	signer, err := standardwebhooks.NewWebhook(secret)
 	connector := newConnector()
-	return &poster{connector: connector, signer: signer, stamps: timestamps{guess: now}, attempted: attempted, inFlight: semaphore.NewWeighted(maxInFlight), client: &http.Client{
+	return &poster{url: address, connector: connector, signer: signer, stamps: timestamps{guess: now, inDoubt: inDoubt}, client: &http.Client{
 		Timeout: timeout, Transport: connector,
 		// A redirected POST would arrive as a GET, and count as delivered.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, err
 }
 
-// turnTo must not be called during a post.
-func (p *poster) turnTo(address string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.url, p.notBefore = address, time.Time{}
-}
-
-// post tries until the notice is Delivered, or has been Refused at every attempt
-// for so long. It has Failed only if ctx ends.
-func (p *poster) post(ctx context.Context, n *api.Notice, patience time.Duration) Outcome {
-	pauses := backoff.NewExponentialBackOff()
-	pauses.MaxInterval = maxBackoff
-	refusedSince := time.Now()
-	outcome, err := backoff.Retry(ctx, func() (Outcome, error) {
-		outcome, err := p.attempt(ctx, p.url, n)
-		if ctx.Err() == nil {
-			p.attempted(n.ID, outcome, err)
-		}
-		if outcome != Refused {
-			refusedSince = time.Now()
-		} else if time.Since(refusedSince) >= patience {
-			return Refused, nil
-		}
-		return outcome, err
-	}, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(0))
-	if err != nil {
-		return Failed
-	}
-	return outcome
-}
-
-func (p *poster) attempt(ctx context.Context, to string, n *api.Notice) (Outcome, error) {
-	if err := p.awaitTurn(ctx); err != nil {
-		return Failed, err
-	}
-	defer p.inFlight.Release(1)
+func (p *poster) post(ctx context.Context, n *api.Notice) reply {
 	now, source := p.stamps.now()
-	req, err := p.request(ctx, to, n, now)
+	req, err := p.request(ctx, n, now)
 	if err != nil {
-		return Refused, err
+		return reply{outcome: Refused, err: err, turnedAway: true}
 	}
 	resp, err := p.client.Do(req)
 	if err != nil {
-		return Failed, errors.Unwrap(err) // the wrapper would show the URL, which may hold a secret
+		return reply{outcome: Failed, err: errors.Unwrap(err)} // the wrapper would show the URL, which may hold a secret
 	}
 	_ = resp.Body.Close() // nothing in it is needed
-	outcome := outcomeOf(resp.StatusCode)
-	if outcome == Delivered {
-		return outcome, nil
+	r := reply{outcome: outcomeOf(resp.StatusCode)}
+	if r.outcome == Delivered {
+		return r
 	}
-	if p.stamps.rejected(source, resp.Header); outcome == Failed {
-		p.pause(retryAfter(resp.Header))
+	r.err, r.turnedAway = fmt.Errorf("the receiver answered HTTP %d", resp.StatusCode), resp.StatusCode/100 == 4
+	if r.outcome == Failed {
+		r.pause = max(0, retryAfter(resp.Header))
 	}
-	return outcome, fmt.Errorf("the receiver answered HTTP %d", resp.StatusCode)
+	if resp.StatusCode == http.StatusTooManyRequests {
+		r.pause = max(r.pause, time.Second)
+	} else {
+		p.stamps.rejected(source, resp.Header)
+	}
+	return r
 }
 
 // request signs anew each time, since receivers reject an old timestamp.
-func (p *poster) request(ctx context.Context, to string, n *api.Notice, now time.Time) (*http.Request, error) {
+func (p *poster) request(ctx context.Context, n *api.Notice, now time.Time) (*http.Request, error) {
 	body, err := json.Marshal(n)
 	if err != nil {
 		return nil, err
@@ -133,7 +110,7 @@ func (p *poster) request(ctx context.Context, to string, n *api.Notice, now time
 	if err != nil {
 		return nil, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, to, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url, bytes.NewReader(body))
 	if err != nil {
 		return nil, errors.Unwrap(err)
 	}
@@ -167,33 +144,4 @@ func retryAfter(h http.Header) time.Duration {
 		return min(time.Until(date), maxRetryAfter)
 	}
 	return 0
-}
-
-func (p *poster) pause(d time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if until := time.Now().Add(d); until.After(p.notBefore) {
-		p.notBefore = until
-	}
-}
-
-// awaitTurn takes a place in flight, once the receiver wants to hear again.
-func (p *poster) awaitTurn(ctx context.Context) error {
-	if err := p.inFlight.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	for {
-		p.mu.Lock()
-		wait := time.Until(p.notBefore)
-		p.mu.Unlock()
-		if wait <= 0 {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			p.inFlight.Release(1)
-			return ctx.Err()
-		case <-time.After(wait):
-		}
-	}
 }

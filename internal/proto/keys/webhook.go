@@ -4,12 +4,17 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/base64"
+
+	"example.com/levee/internal/proto/roster"
 )
 
-// Webhook returns the secret that signs the alarm webhook's events, in the form
-// that Standard Webhooks gives it. A receiver that holds it can derive no other key.
-func (a Authority) Webhook() string {
+// Webhook returns the secret that signs the events of a district's webhook, or of the network's for no district,
+// in the form that Standard Webhooks gives it. A receiver that holds it can derive no other key.
+func (a Authority) Webhook(of roster.DistrictID) string {
 	secret := a.Secret.derive("webhook", 0)
+	if !of.None() {
+		secret = a.Secret.derive("district's webhook", of.Since).derive(of.Name, 0)
+	}
 	return "whsec_" + base64.StdEncoding.EncodeToString(secret[:])
 }
 

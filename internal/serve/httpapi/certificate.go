@@ -47,9 +47,8 @@ func (s *Server) watchCertificates(ctx context.Context) {
 		}
 		s.Node.SawCertificate(s.Now(), "api", own)
 		var receivers alarm.Finding
-		// Every shard posts to the same receiver, and one alarm is enough.
-		if shown, known := s.webhook.Certificate(); known && s.shard == 0 {
-			receivers = judgeCertificate(now, shown, "The certificate that the webhook's receiver shows "+self, "no alarm can be posted")
+		if shown, known := s.receiversCertificate(); known {
+			receivers = judgeCertificate(now, shown, "The certificate that a webhook's receiver shows "+self, "no alarm can be posted")
 			s.Node.SawCertificate(s.Now(), "webhook", receivers)
 		}
 		s.certificateDue.Store(own.Level+receivers.Level > 0)

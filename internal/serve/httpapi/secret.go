@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
 )
 
 func (s *Server) webhookSecret(c *call) error {
@@ -17,7 +18,7 @@ func (s *Server) webhookSecret(c *call) error {
 	if err := s.authorizeKey(c); err != nil {
 		return err
 	}
-	return c.writeJSON(http.StatusOK, &api.WebhookSecret{Secret: s.Authority.Webhook()})
+	return c.writeJSON(http.StatusOK, &api.WebhookSecret{Secret: s.Authority.Webhook(roster.DistrictID{})})
 }
 
 // authorizeKey is stricter than authorize, since a thief's change is made void later and a key cannot be taken back.

@@ -13,7 +13,7 @@ func (s *Server) settings(c *call) error {
 	inForce := s.Plan.InForce()
 	settings := api.Settings{
 		Control: s.Index, Edition: inForce.Edition(), Retention: api.Duration(inForce.Retention), SealAfter: api.Duration(inForce.SealAfter), Remind: api.Duration(inForce.Remind),
-		Stretches: append(api.Stretches{}, inForce.Stretches...), Districts: append(api.Districts{}, inForce.Districts...), Webhook: s.webhook.Active(),
+		Stretches: append(api.Stretches{}, inForce.Stretches...), Districts: append(api.Districts{}, inForce.Districts...), Webhook: s.webhookAddress.current() != "",
 		Subregions: inForce.Subregions(), Spares: inForce.Spares, Replicas: inForce.Replicas, Growth: []api.Growth{},
 	}
 	before := inForce.Origin()

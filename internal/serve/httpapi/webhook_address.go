@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/alarm/webhook"
 	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 )
 
 // webhookAddress knows where alarms are posted. That is the network's affair: what one
@@ -91,6 +92,15 @@ func (a *webhookAddress) current() string {
 		address = a.own
 	}
 	if address == webhook.None {
+		return ""
+	}
+	return address
+}
+
+// ofDistrict is current for a district's webhook, which only an amendment sets.
+func (a *webhookAddress) ofDistrict(d roster.DistrictID) string {
+	address := a.unseal(a.server.Plan.InForce().WebhookOf(d))
+	if a.server.Muted || address == webhook.None {
 		return ""
 	}
 	return address

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/alarm/webhook"
 	"example.com/levee/internal/proto/revision"
 )
@@ -43,6 +41,18 @@ func (p *pager) about(alarm string) api.Notice {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.last[alarm]
+}
+
+// of returns the last notice about an alarm of one kind that has covered a subregion.
+func (p *pager) of(kind api.AlarmKind, subregion int) api.Notice {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, n := range p.last {
+		if n.Alarm.Kind == kind && slices.Contains(n.Alarm.Affected, subregion) {
+			return n
+		}
+	}
+	return api.Notice{}
 }
 
 func TestAWebhookThatOneProcessIsGivenIsTheNetworks(t *testing.T) {
@@ -128,7 +138,7 @@ func TestAProcessThatIsRefusedAndHearsNobodyPostsNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
 	s := w.servers[0]
-	tells := func() bool { return len(s.newIncidentNotices().current(t.Context())) > 0 }
+	tells := func() bool { return len(s.newAlarmViews().present().Alarms) > 0 }
 	s.webhookAddress.refused.Store(true)
 	w.eventually("one that still has its storage tells its alarms", tells)
 	w.cut[0].Store(true)
@@ -164,25 +174,4 @@ func TestAWithdrawnClearReopensTheAlarmAtTheWebhookAndHidesNoLaterOne(t *testing
 	w.eventually("it hears that the alarm is open", func() bool { n := receiver.about(id); return n.Event == api.Opened && n.Alarm.Closed == nil })
 	w.dead[3].Store(true)
 	w.eventually("it hears of the next alarm", func() bool { return receiver.about("node-down-3-1").Event != "" })
-}
-
-func TestAProcessThatStartsWhileAShardIsDownStillTellsAllOfAnAlarm(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, settled)
-	s := w.servers[0]
-	inBackground(t, func(ctx context.Context) { s.followRecords(ctx, 1) })
-	w.dead[3].Store(true)
-	w.dead[4].Store(true)
-	spans := func(a api.Alarm) bool { return slices.Contains(a.Subregions, 3) && slices.Contains(a.Subregions, 4) }
-	w.eventually("both halves are known", func() bool {
-		return slices.ContainsFunc(s.alarmIndex().Open(), func(l *alarm.Listed) bool { return spans(*l.Alarm()) })
-	})
-	for _, c := range w.plan.ReplicasOf(1) {
-		w.kill(c)
-	}
-	notices := s.newIncidentNotices()
-	stories := notices.current(t.Context())
-	if !slices.ContainsFunc(stories, func(story []api.Notice) bool { return spans(story[len(story)-1].Alarm) }) || notices.whole() {
-		t.Errorf("it tells %+v, and takes that for all there is: %t", stories, notices.whole())
-	}
 }

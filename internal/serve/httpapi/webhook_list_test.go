@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -16,11 +17,16 @@ import (
 func TestAReplicaOnANewDiskListsTheOpenAlarmsOnceAllAreInTouch(t *testing.T) {
 	t.Parallel()
 	bodies := make(chan []byte, 100)
-	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { bodies <- must(io.ReadAll(r.Body)) }))
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if body := must(io.ReadAll(r.Body)); bytes.Contains(body, []byte(`"as_of"`)) {
+			bodies <- body
+		}
+	}))
 	t.Cleanup(receiver.Close)
 	w := newWorld(t, settled, func(o *Options) { o.Webhook = receiver.URL })
-	// It is of the other shard than the open alarm. It has posted nothing from this disk, long after the network's start.
-	s := w.servers[2]
+	// It has posted nothing from this disk, long after the network's start.
+	s := w.servers[0]
+	inBackground(t, s.webhook.Run)
 	inBackground(t, s.postLists)
 	if time.Sleep(listSettle + 2*askReplicaEvery); len(bodies) > 0 {
 		t.Fatalf("before it has heard from the others, it posts %s", <-bodies)
@@ -30,11 +36,11 @@ func TestAReplicaOnANewDiskListsTheOpenAlarmsOnceAllAreInTouch(t *testing.T) {
 
 	var n api.Notice
 	var generic any
-	if body := <-bodies; json.Unmarshal(body, &n) != nil || json.Unmarshal(body, &generic) != nil || n.OpenAlarms == nil {
+	if body := <-bodies; json.Unmarshal(body, &n) != nil || json.Unmarshal(body, &generic) != nil || n.OpenInShard == nil || n.OpenAlarms != nil {
 		t.Fatalf("got %s", body)
 	}
-	if !slices.Equal(n.OpenAlarms.IDs, []string{cheatAlarm}) || n.OpenAlarms.AsOf >= w.now().Stamp() {
-		t.Errorf("the list is %+v", n.OpenAlarms)
+	if !slices.Equal(n.OpenInShard.IDs, []string{cheatAlarm}) || n.OpenInShard.AsOf >= w.now().Stamp() {
+		t.Errorf("the list is %+v", n.OpenInShard)
 	}
 	if err := specification(t).Components.Schemas["Notice"].Value.VisitJSON(generic); err != nil || n.Event != api.Closed || n.Alarm.Closed == nil {
 		t.Errorf("to a receiver that knows no lists, it is %+v: %v", n, err)
@@ -42,13 +48,13 @@ func TestAReplicaOnANewDiskListsTheOpenAlarmsOnceAllAreInTouch(t *testing.T) {
 	w.eventually("it is not posted again", func() bool { return s.Node.Deliveries().Delivered("list" + s.losses(time.Now())) })
 }
 
-// It would end every open alarm of that shard.
-func TestThereIsNoListWhileAShardsRecordsAreOutOfReach(t *testing.T) {
+// It would end the alarms that only the other replica and the storage nodes have.
+func TestThereIsNoListWhileTheShardsRecordsAreOutOfReach(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
-	w.kill(0)
-	w.kill(1)
-	if list, whole := w.servers[2].openAlarms(t.Context()); whole {
-		t.Errorf("it would post %+v", list)
-	}
+	s := w.servers[0]
+	whole := func() bool { _, whole := s.openAlarms(s.desks()[0]); return whole }
+	w.eventually("it has them all", whole)
+	w.cut[0].Store(true)
+	w.eventually("it may lack some", func() bool { return !whole() })
 }

@@ -38,7 +38,7 @@ func TestEventsAreSignedWithTheTrueTimeThoughTheClockIsWrong(t *testing.T) {
 	if signed.Sub(w.now()).Abs() > 5*time.Minute {
 		t.Errorf("at %v it signs with %v", w.now(), signed)
 	}
-	if err := must(standardwebhooks.NewWebhook(authority.Webhook())).VerifyIgnoringTimestamp(d.body, d.header); err != nil {
+	if err := must(standardwebhooks.NewWebhook(authority.Webhook(roster.DistrictID{}))).VerifyIgnoringTimestamp(d.body, d.header); err != nil {
 		t.Error(err)
 	}
 }
@@ -51,10 +51,9 @@ func TestADangerIsToldBeforeTheProcessHasCaughtUpAndOtherAlarmsAfterwards(t *tes
 	w.unaudited.Store(true)
 	w.restart(0)
 	w.restart(1)
-	notices := []*incidentNotices{w.servers[0].newIncidentNotices(), w.servers[1].newIncidentNotices()}
 	kinds := func(replica int) (all []api.AlarmKind) {
-		for _, story := range notices[replica].current(t.Context()) {
-			all = append(all, story[0].Alarm.Kind)
+		for _, a := range w.servers[replica].newAlarmViews().present().Alarms {
+			all = append(all, a.Kind)
 		}
 		return all
 	}

@@ -9,14 +9,10 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm"
-	"example.com/levee/internal/gateway/mirror"
-	"example.com/levee/internal/shard/office"
 )
 
 // inBackground runs a server's task until the test ends.
@@ -41,6 +37,7 @@ func TestBothReplicasSendTheSameSignedEvents(t *testing.T) {
 	w := newWorld(t, settled, func(o *Options) { o.Webhook = receiver.URL })
 	must(w.client(0).ActOnAlarm(t.Context(), cheatAlarm, "ack", api.Note{}))
 	for _, s := range w.servers {
+		s.Node.Deliveries().Began(w.now().Sub(w.plan.Start)) // they have run since the network began
 		inBackground(t, s.webhook.Run)
 	}
 	verifier := must(standardwebhooks.NewWebhook(must(w.client(2).WebhookSecret(t.Context())).Secret))
@@ -114,77 +111,15 @@ func TestAStoreKeepsItsWebhookUntilItIsToldOtherwise(t *testing.T) {
 	}
 }
 
-func TestNoAlarmIsToldAsOverWhileItMayGoOnInAShardOutOfReach(t *testing.T) {
+func TestAShardPagesWithEveryOtherShardDead(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, settled)
-	notices := w.servers[0].newIncidentNotices()
-	partial := func(subregion int) bool { return notices.partial(&api.Alarm{Affected: []int{subregion}}) }
-	refresh := func(silent bool) {
-		w.eventually("the other shard's silence is known", func() bool { notices.current(t.Context()); return notices.silent[1] == silent })
-	}
+	receiver := newPager(t)
+	w := newWorld(t, settled, func(o *Options) { o.Webhook = receiver.URL })
 	w.kill(2)
-	refresh(false)
-	if partial(3) {
-		t.Error("one dead replica holds back an alarm")
-	}
 	w.kill(3)
-	refresh(true)
-	if !partial(3) || !partial(2) || partial(1) || partial(0) {
-		t.Error("a silent shard must hold back the alarms beside it, and no others")
-	}
-	for c := 1; c < 4; c++ {
-		w.servers[0].peers.states.note(unanswered(c), time.Now())
-	}
-	if !partial(0) {
-		t.Error("a process that is severed must hold back an alarm wherever that is")
-	}
-	w.killed[3].Store(false)
-	refresh(false)
-	if partial(3) || partial(0) {
-		t.Error("an alarm is still held back once the shard answers")
-	}
-}
-
-func TestAShardThatHasLostEventsStillBringsItsNewsToTheWebhook(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, settled)
-	inBackground(t, func(ctx context.Context) { w.servers[0].followRecords(ctx, 1) })
-	notices := w.servers[0].newIncidentNotices()
-	var lost []office.Entry
-	for i := range 1000 {
-		lost = append(lost, office.Entry{Subregion: 7, Event: &alarm.Event{At: w.plan.Start.Add(time.Duration(i) * time.Millisecond), Step: alarm.End}})
-	}
-	before := mirror.News{Control: 2, Life: 1}
-	before.Fill(lost, nil)
-	w.servers[0].records.mirrors[1].Take(&before, 0)
+	inBackground(t, w.servers[0].webhook.Run)
 	w.dead[3].Store(true)
-	w.dead[4].Store(true)
-	w.eventually("both halves of the alarm are told", func() bool {
-		return slices.ContainsFunc(notices.current(t.Context()), func(story []api.Notice) bool {
-			a := story[len(story)-1].Alarm
-			return a.Kind == api.NodeDown && slices.Contains(a.Subregions, 3) && slices.Contains(a.Subregions, 4)
-		})
-	})
-}
-
-func TestAnAlarmThatIsOverAndToldIsLeftAloneUntilItChanges(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, settled)
-	notices := w.servers[0].newIncidentNotices()
-	place := func(last string) int {
-		return slices.IndexFunc(notices.current(t.Context()), func(story []api.Notice) bool {
-			return story[0].Alarm.ID == "node-down-1-1" && (last == "" || story[len(story)-1].Event == last)
-		})
-	}
-	w.dead[1].Store(true)
-	w.eventually("it is open", func() bool { return place("") >= 0 })
-	w.dead[1].Store(false)
-	w.eventually("it is closed", func() bool { return place(api.Closed) >= 0 })
-	if notices.told(place("")); place("") >= 0 {
-		t.Error("it is still among the stories")
-	}
-	must(w.client(0).ActOnAlarm(t.Context(), "node-down-1-1", api.VerbAck, api.Note{}))
-	if place("") < 0 {
-		t.Error("its acknowledgement is not told")
-	}
+	w.eventually("it is told of its last node", func() bool { return receiver.of(api.NodeDown, 3).Event == api.Opened })
+	w.dead[3].Store(false)
+	w.eventually("it is told of the end", func() bool { return receiver.of(api.NodeDown, 3).Event == api.Closed })
 }

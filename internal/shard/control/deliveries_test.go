@@ -16,10 +16,11 @@ func TestTheRecordOfDeliveriesBeginsAgainOnANewOrCopiedDisk(t *testing.T) {
 		if began := b.control(0).Deliveries().Began(10 * time.Second); (began >= started.Add(-time.Second)) != again || began > started {
 			t.Errorf("%s at %v, the record begins at %v", what, started, began)
 		}
-		b.control(0).Deliveries().Since()
 		b.run(time.Second)
 	}
-	b.control(0).Deliveries().Since()
+	earlier := disk.NewMemory()
+	earlier.Write(disk.Change{Key: []byte("Webhook/since"), Value: []byte{0}})
+	b.start(center(0), earlier)
 	expect("on a disk of an earlier release", false)
 	b.start(center(0), disk.NewMemory())
 	expect("on a new disk", true)

@@ -89,13 +89,6 @@ func TestDeliveriesSurviveAPowerCut(t *testing.T) {
 		r.open(o)
 		r.after(time.Minute)
 	}
-	since := r.Deliveries().Since()
-	if since != r.now().Add(-time.Hour) {
-		t.Errorf("at %v it looks back to %v", r.now(), since)
-	}
-	if cut(); r.Deliveries().Since() != since {
-		t.Errorf("it then looks back to %v", r.Deliveries().Since())
-	}
 	r.Deliveries().SetDelivered("a")
 	if cut(); !r.Deliveries().Delivered("a") || r.Deliveries().Delivered("b") {
 		t.Error("it has forgotten which was delivered")

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"fmt"
 	"time"
 
 	"example.com/levee/internal/platform/disk"
@@ -10,15 +11,14 @@ import (
 )
 
 const (
-	// deliveredPrefix, followed by a notice's id, marks it as delivered.
+	// deliveredPrefix, followed by a name, marks a list of open alarms as delivered. Earlier releases marked each event so.
 	deliveredPrefix = "Webhook/delivered/"
-	// wordPrefix, followed by an alarm's id, has a note of the last that was said of it.
+	// wordPrefix, followed by an alarm's id, has a note of the last that the network's webhook was told of it.
 	wordPrefix = "Webhook/word/"
-	// firstLookBack is how far back a disk with no deliveries looks for closed alarms.
-	firstLookBack = time.Hour
 )
 
 var (
+	// deliverSinceKey is on the disks from which an earlier release has posted.
 	deliverSinceKey = []byte("Webhook/since")
 	beganKey        = []byte("Webhook/began")
 	deliverToKey    = []byte("Webhook/sealed address")
@@ -51,19 +51,6 @@ func SealOldAddress(store disk.Disk, seal func(address string) []byte, purge fun
 	store.Write(disk.Delete(clearAddressKey))
 }
 
-// Since returns the time before which closed alarms are not told. The first call fixes it.
-func (d Deliveries) Since() (since roster.Time) {
-	n := d.notes
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if codec.DecodeOwn(n.disk.Get(deliverSinceKey), &since) != nil {
-		since = n.clock.Now().Add(-firstLookBack)
-		n.disk.Write(disk.Change{Key: deliverSinceKey, Value: codec.Encode(since)})
-		n.sync()
-	}
-	return since
-}
-
 // began is a stored format.
 type began struct {
 	Origin uint64
@@ -72,7 +59,7 @@ type began struct {
 }
 
 // Began returns when the process first started on this disk, which it tells from a copy. Before then it may have said
-// what the record lacks. The first call on a disk fixes that, given the time since the start, and must come before Since.
+// what the record lacks. The first call on a disk fixes that, given the time since the start.
 // It is 0 for a disk that an earlier release used, and for a backup's, since a restore tells the receiver again anyway.
 func (d Deliveries) Began(running time.Duration) roster.Time {
 	n := d.notes
@@ -97,27 +84,46 @@ func (d Deliveries) Delivered(id string) bool {
 	return d.notes.disk.Get([]byte(deliveredPrefix+id)) != nil
 }
 
-// SetDelivered records that the receiver has taken a notice.
+// SetDelivered records that a receiver has taken a list.
 func (d Deliveries) SetDelivered(id string) { d.set([]byte(deliveredPrefix+id), []byte{1}) }
 
-// SetWord replaces the note about an alarm.
-func (d Deliveries) SetWord(alarm string, note []byte) { d.set([]byte(wordPrefix+alarm), note) }
+// Words is the notes of what one receiver has been told.
+type Words struct {
+	record Deliveries
+	prefix string
+}
 
-// Word returns that note, or nil.
-func (d Deliveries) Word(alarm string) []byte { return d.notes.disk.Get([]byte(wordPrefix + alarm)) }
+// Words returns those of a district's receiver, or of the network's for no district.
+func (d Deliveries) Words(of roster.DistrictID) Words {
+	if of.None() {
+		return Words{d, wordPrefix}
+	}
+	return Words{d, fmt.Sprintf("Webhook/district %q %d/", of.Name, of.Since)}
+}
+
+// SetWord replaces the note about an alarm. Nil removes it.
+func (w Words) SetWord(alarm string, note []byte) {
+	if key := []byte(w.prefix + alarm); note == nil {
+		w.record.write(disk.Delete(key))
+	} else {
+		w.record.set(key, note)
+	}
+}
 
 // EachWord visits the notes. A note is valid only during the call.
-func (d Deliveries) EachWord(visit func(note []byte)) {
-	d.notes.disk.Scan([]byte(wordPrefix), []byte(wordPrefix+"\xff"), func(_, note []byte) bool {
+func (w Words) EachWord(visit func(note []byte)) {
+	w.record.notes.disk.Scan([]byte(w.prefix), []byte(w.prefix+"\xff"), func(_, note []byte) bool {
 		visit(note)
 		return true
 	})
 }
 
-func (d Deliveries) set(key, value []byte) {
+func (d Deliveries) set(key, value []byte) { d.write(disk.Change{Key: key, Value: value}) }
+
+func (d Deliveries) write(c disk.Change) {
 	n := d.notes
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.disk.Write(disk.Change{Key: key, Value: value})
+	n.disk.Write(c)
 	n.sync()
 }

@@ -439,7 +439,7 @@ def without_events(c: Record, *events: str) -> list[Json]:
 
 @doctor("P113", webhook.endings)
 def no_end_is_announced(c: Record) -> Spoiled:
-    return without_events(c, "closed", "merged") if c.uses["an announced alarm ends with closed or merged"] else None
+    return without_events(c, "closed") if c.uses["an announced alarm ends with closed"] else None
 
 
 @doctor("P144", webhook.lists)

@@ -35,8 +35,9 @@ def webhook(rec: Record) -> None:
         if rec.any_touched("control", e["r"], e["r"], ("skew-clock",)):
             rec.must("P134", "a wrong clock does not date an event", abs(int(head["webhook-timestamp"]) * 1000 - e["r"]) < 300000, notice["id"])
         rec.must("P70", "text is one line, and no operator's", "\n" not in notice["text"] and MARK not in notice["text"], notice["id"])
+        rec.must("P69", "an event has under 20 KB", len(e["body"].encode()) < 20000, notice["id"])
         rec.must("P69", "one id, one body", bodies.setdefault(notice["id"], e["body"]) == e["body"], notice["id"])
-        if e["status"] == 200 and "open_alarms" not in notice and notice["id"] not in [n["id"] for n in told[notice["alarm"]["id"]]]:
+        if e["status"] == 200 and not list_in(notice) and notice["id"] not in [n["id"] for n in told[notice["alarm"]["id"]]]:
             told[notice["alarm"]["id"]].append(notice)
     for said in rec.said["paged"]:
         rec.must(
@@ -83,6 +84,11 @@ def accepted(rec: Record) -> list[tuple[int, Json]]:
     return list(first.values())
 
 
+def list_in(notice: Json) -> Json:
+    """The list of open alarms that an event has, or an empty one. In a network of several shards it is one shard's."""
+    return dict(notice.get("open_alarms") or notice.get("open_in_shard") or {})
+
+
 def ends(listed: Json, alarm: Json) -> bool:
     """Whether a list of the open alarms tells its receiver that one is closed."""
     return alarm["id"] not in listed["ids"] and ms(alarm["raised"]) < ms(listed["as_of"])
@@ -90,29 +96,30 @@ def ends(listed: Json, alarm: Json) -> bool:
 
 def ended_by_a_list(rec: Record, last: Json) -> bool:
     notices = [notice for _, notice in accepted(rec)]
-    return any("open_alarms" in n and ends(n["open_alarms"], last["alarm"]) for n in notices[notices.index(last) :])
+    return any(list_in(n) and n["shard"] == last["shard"] and ends(list_in(n), last["alarm"]) for n in notices[notices.index(last) :])
 
 
 def lists(rec: Record) -> None:
     """A list of the open alarms ends none that the API shows as open just afterwards."""
+    shard_of = {n["alarm"]["id"]: n["shard"] for _, n in accepted(rec)}
     for at, notice in accepted(rec):
-        if "open_alarms" in notice:
+        if list_in(notice):
             rec.must("P144", "a list is a closed event", notice["event"] == "closed" and notice["alarm"]["closed"], notice["id"])
             for a in (a for e, body in rec.lists("/v1/alarms") if at < e["s"] < at + 10000 for a in body["alarms"] if not a["closed"]):
-                rec.must("P144", "a list ends no open alarm", not ends(notice["open_alarms"], a), "%s, by %s" % (a["id"], notice["id"]))
+                if "open_alarms" in notice or shard_of.get(a["id"]) == notice["shard"]:
+                    rec.must("P144", "a list ends no open alarm", not ends(list_in(notice), a), "%s, by %s" % (a["id"], notice["id"]))
 
 
 def endings(rec: Record) -> None:
-    """An alarm that was announced, and has closed or is part of another, has had its `closed` or `merged`."""
+    """An alarm that was announced, and has closed or is part of another, has had its `closed`."""
     notices = [notice for _, notice in accepted(rec)]
     announced = {n["alarm"]["id"] for n in notices}
     ended = {n["alarm"]["id"] for n in notices if n["event"] == "closed"}
-    ended |= {name for n in notices if n["event"] == "merged" for name in n["alarm"].get("includes", [])}
     last = [body["alarms"] for e, body in rec.lists("/v1/alarms") if e["s"] > rec.settled][-1:]
     for a in last[0] if last else ():
         if max(ms(a["raised"]), ms(a["closed"] or a["raised"])) <= rec.settled:
             for name in announced.intersection(a.get("includes", []) + [a["id"]] * bool(a["closed"])):
-                rec.must("P113", "an announced alarm ends with closed or merged", name in ended, "%s, of %s" % (name, a["id"]))
+                rec.must("P113", "an announced alarm ends with closed", name in ended, "%s, of %s" % (name, a["id"]))
 
 
 def restated(rec: Record) -> None:
