@@ -22,6 +22,7 @@ import (
 	"example.com/levee/internal/shard/clock"
 	"example.com/levee/internal/shard/control"
 	"example.com/levee/internal/shard/local"
+	"example.com/levee/internal/shard/standby"
 )
 
 // ControlOptions is what a control daemon needs.
@@ -32,6 +33,8 @@ type ControlOptions struct {
 	Now func() roster.Time
 	// Sharing is how many control processes the machine runs, or 0 if they are all of one shard.
 	Sharing int
+	// Turns is for a standby.
+	Turns standby.Turns
 	// Copying, if set, is called when OpenControl begins to copy a replica's store, which can take minutes.
 	Copying func(from message.Addr, size int64)
 }
@@ -113,7 +116,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 		Plan: o.Plan, Index: o.Index, Authority: o.Authority, Public: o.Public, Revisions: o.Revisions,
 		Incarnation: newIncarnation(), Disk: d.disk, Origin: d.disk.Origin(), Out: d.board, Log: o.Log,
 		Wall: d.now, Monotonic: steadyNow, Grace: d.grace, Behind: d.links.Behind, Swamped: d.swamped, Reopen: func() { go d.reopen() },
-		OtherRelease: d.links.OtherRelease, MachineOf: o.MachineOf,
+		OtherRelease: d.links.OtherRelease, MachineOf: o.MachineOf, Turns: o.Turns,
 		Go: d.setAside, Unwritten: d.disk.Queued, FirstFetches: fetches,
 	})
 	if err != nil && copied {
@@ -178,6 +181,9 @@ func (d *Control) reopen() {
 // Links returns the process's links, for calls of the caller's own.
 func (d *Control) Links() *transport.Links { return d.links }
 
+// Woken is the node's.
+func (d *Control) Woken() <-chan struct{} { return d.node.Woken() }
+
 // EnrolledSpares returns the spare sensors that an operator has put to work.
 func (d *Control) EnrolledSpares() []roster.SensorID { return d.node.EnrolledSpares() }
 
@@ -211,11 +217,11 @@ func (d *Control) acceptOnceStarted(from message.Addr) bool {
 	}
 }
 
-// AwaitReady returns once the node can answer. It also gives the storage nodes
+// AwaitReady returns once the node can answer, or at once for a standby. It also gives the storage nodes
 // a while to come up, so that the first answers are not needlessly unavailable.
 func (d *Control) AwaitReady(ctx context.Context) {
 	const downPatience, patience = transport.LongestRedial + time.Second, 15 * time.Second
-	for began := time.Now(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+	for began := time.Now(); ctx.Err() == nil && !d.process.Plan.IsStandby(d.process.Index); time.Sleep(100 * time.Millisecond) {
 		awaited := func(n api.Node) bool {
 			return n.State != api.StateUp && time.Since(began) < patience && (n.State != api.StateDown || time.Since(began) < downPatience)
 		}

@@ -76,7 +76,7 @@ func (d *Control) openStore(ctx context.Context, copying func(message.Addr, int6
 	if d.disk, err = d.process.OpenDisk(d.synced); err != nil {
 		return false, err
 	}
-	if d.disk.Get(disk.OwnerKey) != nil || d.process.Revisions == nil || len(d.replicas()) == 0 {
+	if d.disk.Get(disk.OwnerKey) != nil || d.process.Revisions == nil || len(d.replicas()) == 0 || d.process.Plan.IsStandby(d.process.Index) {
 		return false, nil
 	}
 	began := time.Now()

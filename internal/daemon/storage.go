@@ -58,6 +58,9 @@ type Storage struct {
 	// conns has each session of end.
 	conns   []*transport.Conn
 	decoder message.Decoder
+	// replicas and standbys are the control processes that links dials.
+	links              *transport.Links
+	replicas, standbys []int
 }
 
 // tuneForMany suits a machine that holds hundreds of storage processes.
@@ -91,9 +94,11 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 	}
 	d.radio = o.Radio(links, d)
 	d.Lock()
+	d.links, d.replicas = links, o.Plan.ControlsOf(o.Index)
 	d.site, err = storage.OpenSite(Now(), storage.Options{
 		Plan: o.Plan, Index: o.Index, Keys: o.Keys, Public: o.Public, Revisions: o.Revisions,
 		Incarnation: newIncarnation(), Disk: d.disk, Out: d.end, OutKeepsNothing: true, Held: d.radio.Held,
+		DialStandbys: func(standbys []int) { d.dial(d.replicas, standbys) },
 	}, d.radio.Port(), o.Open)
 	if err != nil {
 		return nil, err // still locked, so that the disk calls no site
@@ -113,9 +118,17 @@ func StartStorage(ctx context.Context, o StorageOptions) (*Storage, error) {
 		if storage.MustReopen(o.Index, o.Plan, next) {
 			o.Reopen(next)
 		}
-		links.DialOnly(message.Controls(next.ControlsOf(o.Index))...)
+		d.Lock()
+		defer d.Unlock()
+		d.dial(next.ControlsOf(o.Index), d.standbys)
 	})
 	return d, nil
+}
+
+// dial keeps links with just these control processes. The caller holds the lock.
+func (d *Storage) dial(replicas, standbys []int) {
+	d.replicas, d.standbys = replicas, standbys
+	d.links.DialOnly(message.Controls(slices.Concat(replicas, standbys))...)
 }
 
 // Run keeps the node on the air until ctx ends.

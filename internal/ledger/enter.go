@@ -90,7 +90,15 @@ func (l *Ledger) unchecked(b *signedlog.Batch) (all []Verified) {
 //
 // It reads no clock, so a wrong one cannot keep a reading out.
 func (l *Ledger) Enter(all []Verified) (conflicts []report.Claim) {
-	w := writer{ledger: l}
+	return l.enter(writer{ledger: l}, all)
+}
+
+// EnterUntold is Enter for reports that other replicas have long since told of. They make no news.
+func (l *Ledger) EnterUntold(all []Verified) (conflicts []report.Claim) {
+	return l.enter(writer{ledger: l, untold: true}, all)
+}
+
+func (l *Ledger) enter(w writer, all []Verified) (conflicts []report.Claim) {
 	l.mu.lockKeepingViews()
 	defer l.mu.Unlock()
 	for _, t := range all {
@@ -129,8 +137,8 @@ func (l *Ledger) Ceiling(now roster.Time) roster.Period { return l.plan.PeriodAt
 type writer struct {
 	ledger    *Ledger
 	conflicts []report.Claim
-	// sealed says that the change is a segment's.
-	sealed bool
+	// sealed says that the change is a segment's, and untold that it makes no news.
+	sealed, untold bool
 }
 
 // concerns reports whether the ledger accounts for the slot.

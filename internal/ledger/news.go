@@ -25,7 +25,7 @@ func (l *listener) listens() bool { return l.tell != nil || l.arrivals.Begun() }
 // noteNews is given the report too, if the reading itself has come.
 func (w *writer) noteNews(c report.Claim, delivered *report.Header) {
 	l := w.ledger
-	if !l.listener.listens() || !l.owned.Contains(c.Subregion) {
+	if w.untold || !l.listener.listens() || !l.owned.Contains(c.Subregion) {
 		return
 	}
 	n := query.News{Sensor: c.Sensor, Subregion: c.Subregion, Kind: l.plan.Kind(c.Sensor), Taken: l.plan.TimeOf(c.Slot), Band: l.plan.Scale(c.Sensor).Range(c.Band), Sealed: w.sealed}

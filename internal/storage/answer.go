@@ -21,6 +21,7 @@ func (n *Node) answerProbe(from message.Addr, p *message.Probe) {
 		status.Incarnation, status.Chain = n.Incarnation, n.chain
 	}
 	n.Out.Send(from, n.reply)
+	n.noteProbe(from)
 	if !p.Standby {
 		n.probedBy(from)
 	}

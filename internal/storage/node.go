@@ -39,6 +39,8 @@ type Options struct {
 	Hail func()
 	// Held, if set, returns how long the radio kept what the gateway is now passing on.
 	Held func() time.Duration
+	// DialStandbys has the host keep links with just these standbys, beside the replicas. It is needed only if the plan has any.
+	DialStandbys func(controls []int)
 }
 
 // Node is one storage node. The host serialises calls.
@@ -71,6 +73,7 @@ type Node struct {
 	segments *segment.Holder
 	holdings holdings
 	leaders  []leader
+	standbys standbys
 	upkeep   upkeep
 	// reply is that to the last probe.
 	reply *message.Message
@@ -116,7 +119,7 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	o.Incarnation = signedlog.ChainFor(o.Incarnation, o.Keys.Signer, o.Public.Storage[o.Index])
 	n := &Node{Options: o, gossip: news, ring: o.Keys.Ring(), backups: o.Plan.Backups(o.Index),
 		now: steady.Start, hostNow: now, chain: o.Incarnation, holdings: newHoldings(o.Incarnation), radio: newRadioContact(steady.Start, o.Plan, o.Index, o.Hail != nil)}
-	n.carried = newCarriedDigests()
+	n.carried, n.standbys.probedAt = newCarriedDigests(), n.now
 	n.segments = segment.NewHolder(segment.Store{Disk: o.Disk})
 	n.forget()
 	for _, s := range o.Plan.Held(o.Index) {
@@ -192,7 +195,7 @@ func (n *Node) held() time.Duration {
 
 // Due returns when Tick must next be called.
 func (n *Node) Due() roster.Time {
-	return n.hostNow.Add(max(0, min(n.upkeep.due, n.gossip.Due(), n.intakeDue(), n.hailDue(), n.carriedDue()).Sub(n.now)))
+	return n.hostNow.Add(max(0, min(n.upkeep.due, n.gossip.Due(), n.intakeDue(), n.hailDue(), n.carriedDue(), n.standbysDue()).Sub(n.now)))
 }
 
 // Tick does the work that has come due.
@@ -202,6 +205,7 @@ func (n *Node) Tick(now roster.Time) {
 	n.tickIntake()
 	n.passOnCarried()
 	n.keepContact()
+	n.tickStandbys()
 	n.tickUpkeep()
 }
 

@@ -55,7 +55,7 @@ func (n *Node) followPlan() {
 		if *n.Plan = *next.Copy(); grown {
 			n.indexAgain()
 		}
-		n.gossip.SetPeers(message.Controls(next.ControlsOf(n.Index)))
+		n.gossip.SetPeers(n.controls())
 	}
 }
 

@@ -73,7 +73,14 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 				if whole := o.plan.PeriodStart(o.ledger.Floor()).Add(r.Window()) - 1; o.ledger.Floor() > 0 && r.Share > 0 && whole < ends.To {
 					t.from, t.ends.From = max(t.from, whole), max(ends.From, whole)
 				}
-				k.trials = append(k.trials, t)
+				// So can those of one that has mostly been skipped. Its periods stay listed as partial, and are judged once they are whole.
+				if skipped := o.skippedUntil(s); skipped != 0 {
+					whole := skipped.Add(r.Window())
+					t.from, t.ends.From = max(t.from, whole), max(t.ends.From, whole)
+				}
+				if t.ends.From < t.ends.To {
+					k.trials = append(k.trials, t)
+				}
 			}
 		}
 	}

@@ -32,8 +32,9 @@ type dangerMonitor struct {
 	logOf  func(s int) *alarm.Log
 	record func(s int, e *alarm.Event)
 	now    func() roster.Time
-	// readFrom is Host.ReadFrom.
-	readFrom func(s int) roster.Period
+	// readFrom and skippedUntil are the Host's.
+	readFrom     func(s int) roster.Period
+	skippedUntil func(s int) roster.Time
 
 	// waiting has the presents that are for the next round, at most one for each subregion. The round that is under way has the others.
 	waiting, judging []present

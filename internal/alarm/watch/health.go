@@ -140,15 +140,17 @@ func (w *Watcher) WatchControl(index int, answers bool) {
 	case !w.watchesControls():
 	case !w.plan.HasControl(index), other.wellFor(w.clock.Now(), watched.UpAfter):
 		w.office.End(keeper, api.ControlDown, who)
-		for _, seer := range w.plan.EverIn(w.plan.Serves(w.index)) {
-			if third := w.controls[seer]; seer == w.index || !w.plan.HasControl(seer) || third != nil && third.outFor(w.clock.Now(), watched.DownAfter) {
+		for _, seer := range w.everServing() {
+			if third := w.controls[seer]; seer == w.index || w.offDuty(seer) || third != nil && third.outFor(w.clock.Now(), watched.DownAfter) {
 				w.office.End(keeper, api.ControlDown, cutCause(who, seer))
 			}
 		}
 	case other.outFor(w.clock.Now(), watched.DownAfter) && !w.host.KnownToBePoor():
 		owned := w.plan.Owned(index)
 		reason := fmt.Sprintf("Control %d, a replica for subregions %v, is down or cut off.", index, api.Span(owned.First, owned.Last))
-		if refusal := w.host.OtherRelease(message.ControlAddr(index)); refusal != "" {
+		if w.plan.IsStandby(index) {
+			reason = fmt.Sprintf("Control %d, the standby for subregions %v, is down or cut off. They have no standby left.", index, api.Span(owned.First, owned.Last))
+		} else if refusal := w.host.OtherRelease(message.ControlAddr(index)); refusal != "" {
 			reason = fmt.Sprintf("A replica for subregions %v is out: %s.", api.Span(owned.First, owned.Last), refusal)
 		} else if site := w.host.LimpsAt(index); site != "" {
 			reason = fmt.Sprintf("Control %d at %s, a replica for subregions %v, is slow: its link is poor, or it is short of CPU. Control %d answers in its place.",

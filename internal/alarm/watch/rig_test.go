@@ -49,6 +49,7 @@ func (r *rig) Facts(int) availability.Facts      { return r.facts }
 func (r *rig) Condition(int) availability.Reason { return r.condition }
 func (*rig) Judges(int) (bool, bool)             { return true, false }
 func (*rig) ReadFrom(int) roster.Period          { return 0 }
+func (*rig) SkippedUntil(int) roster.Time        { return 0 }
 func (*rig) Checkpoint()                         {}
 
 func (r *rig) Revise(a *api.Action, c revision.Change) error {

@@ -97,9 +97,9 @@ func (w *Watcher) endStuck(sub *watched.Subregion, open *alarm.Episode) {
 		steady, last = steadyMost, max(last, w.states.of(sub).faltering.last)
 		w.restateFitful(sub, last)
 	}
-	for _, control := range w.plan.EverIn(w.plan.Serves(w.index)) {
+	for _, control := range w.everServing() {
 		other := w.controls[control]
-		if !w.plan.HasControl(control) || control == w.index && w.clock.Now().Sub(last) >= steady || other != nil && other.outFor(w.clock.Now(), watched.DownAfter) {
+		if w.offDuty(control) || control == w.index && w.clock.Now().Sub(last) >= steady || other != nil && other.outFor(w.clock.Now(), watched.DownAfter) {
 			w.office.End(sub, api.NodeDown, stuckCause(control))
 			w.office.End(sub, alarm.Isolation, stuckCause(control))
 		}

@@ -26,6 +26,8 @@ type Host interface {
 	Judges(s int) (judges, presentOnly bool)
 	// ReadFrom returns the period from which on no segment that bears on the danger in a subregion is still to come.
 	ReadFrom(s int) roster.Period
+	// SkippedUntil returns the time before which a standby may have only a few of a subregion's readings so far, or 0.
+	SkippedUntil(s int) roster.Time
 	HasLostSegments(s int) bool
 	// LossesExcused reports whether the detector finds too many alarming readings lost there, but only by counting what its node's trouble excuses.
 	LossesExcused(s int) bool
@@ -108,7 +110,7 @@ func New(e watched.Env, rules *danger.Book, host Host) *Watcher {
 	w.danger = dangerMonitor{timing: timing{e.Plan}, ledger: e.Ledger, census: w.census, owned: e.Layout.Owned, reviews: make([]review, e.Layout.Owned.Len()),
 		judge:    newDangerJudge(e.Plan, e.Ledger, e.Layout.Owned, e.Layout.Followed),
 		rules:    rulebook{plan: e.Plan, revisions: e.Revisions, editions: []edition{{Book: rules}}, retrials: retrials{disk: e.Disk, checkpoint: host.Checkpoint}},
-		readFrom: host.ReadFrom, now: e.Clock.Now,
+		readFrom: host.ReadFrom, skippedUntil: host.SkippedUntil, now: e.Clock.Now,
 		logOf:  func(s int) *alarm.Log { return e.Layout.Subregion(s).Alarms },
 		record: func(s int, ev *alarm.Event) { e.Office.RecordEvent(e.Layout.Subregion(s), ev) }}
 	return w

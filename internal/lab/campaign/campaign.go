@@ -27,6 +27,8 @@ type Options struct {
 	Outage time.Duration
 	// Overload has each seed's overload run in place of its mix of faults.
 	Overload bool
+	// Takeover does the same with its takeover.
+	Takeover bool
 	// Saved scenarios, if there are any, are run in place of the seeds. See Load.
 	Saved []*scenario.Scenario
 	// Workers is how many seeds run side by side: one a core if 0.
@@ -77,8 +79,13 @@ func Load(path string) (*scenario.Scenario, error) {
 
 // Draw returns the scenario that the campaign runs for a seed.
 func (o Options) Draw(ctx context.Context, seed uint64) (*scenario.Scenario, error) {
-	if o.Overload || o.Outage == 0 && seed%overloadEvery == overloadEvery-1 {
+	switch {
+	case o.Takeover:
+		return DrawTakeover(seed)
+	case o.Overload, o.Outage == 0 && seed%overloadEvery == overloadEvery-1:
 		return DrawOverload(ctx, seed)
+	case o.Outage == 0 && seed%takeoverEvery == takeoverEvery-2:
+		return DrawTakeover(seed)
 	}
 	return DrawAfter(seed, o.Outage)
 }

@@ -53,16 +53,39 @@ func Draw(seed uint64) (*scenario.Scenario, error) { return DrawAfter(seed, 0) }
 
 // DrawAfter is Draw with a long outage before the rest, unless that is 0. Some seeds have one anyway.
 func DrawAfter(seed uint64, outage time.Duration) (*scenario.Scenario, error) {
-	d := &dice{Rand: rand.New(rand.NewPCG(seed, uint64(chance.From(seed, "campaign")))), Scenario: scenario.Default()}
-	d.Name, d.Seed = fmt.Sprint("campaign-", seed), seed
+	d := newDice(seed, "campaign")
+	if err := d.drawAll(); err != nil {
+		return nil, err
+	}
+	switch small := d.Layout.Subregions*d.Layout.Sensors < 200; {
+	case outage > 0:
+		d.longOutage(outage)
+	case small && d.oneIn(12):
+		d.age(oldAge)
+	case d.plan.Enrolled() < 200 && d.oneIn(10):
+		d.longOutage(d.scaled(MinOutage, longestDrawn))
+	}
+	return d.Scenario, d.Check()
+}
+
+// newDice begins a seed's scenario of one kind.
+func newDice(seed uint64, kind string) *dice {
+	d := &dice{Rand: rand.New(rand.NewPCG(seed, uint64(chance.From(seed, kind)))), Scenario: scenario.Default()}
+	d.Name, d.Seed = fmt.Sprint(kind, "-", seed), seed
+	return d
+}
+
+// drawAll draws the network, its faults and its attackers.
+func (d *dice) drawAll() (err error) {
 	d.network()
 	d.unevenLayout()
 	d.deepWater()
 	d.manyReplicas()
-	var err error
-	d.plan, err = d.Plan(0)
-	if err != nil {
-		return nil, err
+	if d.Deployment.Standby != nil {
+		d.Deployment.Replicas = max(2, d.Deployment.Replicas)
+	}
+	if d.plan, err = d.Plan(0); err != nil {
+		return err
 	}
 	d.focus, d.focusAt = d.IntN(d.Layout.Subregions), d.between(stormFrom, stormUntil-time.Minute)
 	d.expose()
@@ -94,15 +117,7 @@ func DrawAfter(seed uint64, outage time.Duration) (*scenario.Scenario, error) {
 	d.slowBoot()
 	d.localWater()
 	d.poorSites()
-	switch small := d.Layout.Subregions*d.Layout.Sensors < 200; {
-	case outage > 0:
-		d.longOutage(outage)
-	case small && d.oneIn(12):
-		d.age(oldAge)
-	case d.plan.Enrolled() < 200 && d.oneIn(10):
-		d.longOutage(d.scaled(MinOutage, longestDrawn))
-	}
-	return d.Scenario, d.Check()
+	return nil
 }
 
 // age puts off all that has been drawn.

@@ -2,9 +2,7 @@ package campaign
 
 import (
 	"context"
-	"fmt"
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"example.com/levee/api"
@@ -12,7 +10,6 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/backhaul"
-	"example.com/levee/internal/world/chance"
 	"example.com/levee/internal/world/field"
 	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/values"
@@ -44,8 +41,7 @@ const (
 
 // DrawOverload returns a seed's overload. It simulates the flood's first minute, to learn how much CPU that needs.
 func DrawOverload(ctx context.Context, seed uint64) (*scenario.Scenario, error) {
-	d := &dice{Rand: rand.New(rand.NewPCG(seed, uint64(chance.From(seed, "overload")))), Scenario: scenario.Default()}
-	d.Name, d.Seed = fmt.Sprint("overload-", seed), seed
+	d := newDice(seed, "overload")
 	d.Layout.Subregions, d.Radio.Loss = overloadSubregions, pick(d, 0.05, 0.12)
 	d.Deployment.Backhaul.Link = pick(d, backhaul.Link{}, backhaul.Link{}, backhaul.Named["cellular"], backhaul.Named["storm-cellular"])
 	share := pick(d, 0.5, 0.95)

@@ -90,7 +90,10 @@ func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 	var err error
 	t.Simulation, err = sim.New(sc, sim.Options{
 		Truth: t, RememberAll: true, AskPoor: true, Encode: sc.Seed%8 == 0, Stragglers: sc.Seed%3 == 0, CopyRate: [...]float64{0, 100e3, -1}[sc.Seed/3%3],
-		Confirmed: t.confirm, Observation: func(o loadgen.Observation) { t.checkSlowSite(sc, o) },
+		Confirmed: t.confirm, Observation: func(o loadgen.Observation) {
+			t.checkSlowSite(sc, o)
+			t.checkSleepers(sc)
+		},
 	})
 	if err == nil {
 		defer t.Close()
@@ -112,6 +115,9 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 	// Promise 4 has no grace period, so a query follows each step at once.
 	lastFault, refill := stormEnd(sc), time.Duration(0)
 	for _, step := range scenario.Timeline(sc.Faults) {
+		if err := t.watchTakeover(ctx, sc, step.At); err != nil {
+			return err
+		}
 		// An operator acts just before it, so that it may strike a record on its way.
 		if err := t.RunUntil(ctx, t.When(step.At)-time.Duration(sc.Seed%8)*time.Millisecond-1); err != nil {
 			return err
@@ -159,6 +165,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 		return err
 	}
 	t.checkNodes(sc)
+	t.checkRest()
 	t.checkDefaultRules(sc)
 	t.checkActions()
 	t.checkExpiry()

@@ -49,6 +49,21 @@ func (g *Gossip) LevelWithAllStorage(now, since steady.Time) bool {
 	return false
 }
 
+// PollOne asks one peer how its revisions stand. LevelAt has the outcome.
+func (g *Gossip) PollOne(now steady.Time, who message.Addr) {
+	if c := g.contact(who); c != nil {
+		g.send(now, c, &revision.Note{Ask: true, Poll: now})
+	}
+}
+
+// LevelAt returns when the last poll was sent that found a peer with just this node's revisions, or 0.
+func (g *Gossip) LevelAt(who message.Addr) steady.Time {
+	if c := g.contact(who); c != nil {
+		return c.levelAt
+	}
+	return 0
+}
+
 func (g *Gossip) canvass(now, since steady.Time, again time.Duration) {
 	for _, c := range g.peers {
 		if c.levelAt < since && (c.canvassedAt < since || now.Sub(c.canvassedAt) >= again) {

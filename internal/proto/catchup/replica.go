@@ -20,7 +20,12 @@ const (
 
 // Serve answers a Fetch.
 func Serve(a *signedlog.Archive, f message.Fetch) *message.Batches {
-	if f.Tips {
+	switch {
+	case Skips(a, f):
+		return Decline(f, message.NotYet)
+	case f.OlderThan != 0:
+		return &message.Batches{Fetch: f, Tips: a.OlderThan(f.OlderThan, pageSize)}
+	case f.Tips:
 		return servePage(a.Vector(), f)
 	}
 	reply := &message.Batches{Fetch: f, Batches: a.Next(f.After, Portion)}
@@ -28,6 +33,21 @@ func Serve(a *signedlog.Archive, f message.Fetch) *message.Batches {
 		reply.Horizon = a.GrantFor(f.After.Incarnation)
 	}
 	return reply
+}
+
+// Skips reports whether a copy cannot answer a Fetch until it has the batches that it has skipped.
+func Skips(a *signedlog.Archive, f message.Fetch) bool {
+	if f.Tips {
+		return f.OlderThan != 0 && a.SkippedBefore() != 0
+	}
+	// A place with no hash comes before the batch of its number.
+	next := signedlog.Head{Incarnation: f.After.Incarnation, Seq: f.After.Seq}
+	if f.After.Hash != (signedlog.Hash{}) {
+		next.Seq++
+	}
+	horizon, _ := a.Horizon()
+	next.Seq = max(next.Seq, horizon.Floor.Of(next.Incarnation).Seq+1)
+	return a.Skipped(next)
 }
 
 func servePage(tips signedlog.Vector, f message.Fetch) *message.Batches {

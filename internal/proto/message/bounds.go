@@ -120,7 +120,7 @@ func (m *Message) Bounded() bool {
 		return len(m.Horizon) <= maxHorizon
 	}
 	// Their frames bound these. A node sends no other kind.
-	return m.Fetch != nil || m.Carried != nil || m.Vitals != nil || m.Revisions != nil
+	return m.Fetch != nil || m.Carried != nil || m.Vitals != nil || m.Revisions != nil || m.Call
 }
 
 func (s *Status) bounded() bool {

@@ -6,6 +6,7 @@ import (
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -53,6 +54,8 @@ type Fetch struct {
 	Tips  bool
 	// Listing numbers the asker's walks through the tips, so that a late page of one is not taken for the next.
 	Listing uint32
+	// OlderThan, unless it is 0, asks in place of the tips where each chain reaches that period: see Archive.OlderThan.
+	OlderThan roster.Period
 }
 
 // Batches is the reply to a Fetch: the next batches or tips, in order, if any.

@@ -60,6 +60,9 @@ type Message struct {
 	Vitals    *api.Vitals      `cbor:"22,keyasint,omitempty"`
 	Revisions *revision.Note   `cbor:"40,keyasint,omitempty"`
 	Errand    *Errand          `cbor:"41,keyasint,omitempty"`
+	// Call tells a standby that no replica probes the sender.
+	Call bool `cbor:"42,keyasint,omitempty"`
+
 	// The control center moves and checks segments.
 	SegmentRequest *segment.Request `cbor:"30,keyasint,omitempty"`
 	SegmentReply   *segment.Reply   `cbor:"31,keyasint,omitempty"`
@@ -105,7 +108,7 @@ type Class uint8
 
 // The classes, the most pressing first.
 const (
-	// Life is probes and their replies.
+	// Life is probes, their replies, and calls on a standby.
 	Life Class = iota
 	// Fresh is new batches, and what makes their receipts. A batch with an alarming
 	// reading needs no class of its own: it can count only after its parent, which is here.
@@ -130,7 +133,7 @@ func (m *Message) Class() (_ Class, subregion int) {
 		return readings, log.Subregion
 	}
 	switch {
-	case m.Probe != nil, m.Status != nil:
+	case m.Probe != nil, m.Status != nil, m.Call:
 		return Life, 0
 	case m.Push != nil:
 		return of(m.Push.Log, Fresh)

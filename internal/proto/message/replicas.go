@@ -44,6 +44,8 @@ type Leading struct {
 	Watched time.Duration
 	// Grace is how much longer it waits for a node, because it is short of CPU.
 	Grace time.Duration
+	// Relieves tells the standby of its shard that it is well, and has the readings and carried digests that only the standby had.
+	Relieves bool
 }
 
 // OwnLinks is what a control process has measured of its own links to storage.

@@ -48,6 +48,8 @@ type Change struct {
 	Undated bool    `cbor:"30,keyasint,omitempty"`
 	Dating  *Dating `cbor:"31,keyasint,omitempty"`
 
+	Standby *Standby `cbor:"40,keyasint,omitempty"`
+
 	// By is the token that asked for it, if one did.
 	By *Bearer `cbor:"9,keyasint,omitempty"`
 }

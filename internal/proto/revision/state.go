@@ -53,6 +53,8 @@ type State struct {
 	// keys has what each rekeyed storage node has been given, oldest first.
 	keys map[int][]ed25519.PublicKey
 	pins map[int][]Pin
+	// onStandby says, by shard, whether its standby is awake.
+	onStandby map[int]bool
 	// lacking is that of each era's Restore.
 	lacking map[Era][]int
 	// spent has the actions that added each token that has since been ended.
@@ -113,6 +115,9 @@ func (s *State) apply(r entry) {
 		for _, seat := range c.Place.Seats {
 			s.reissued[seat.Who] = max(s.reissued[seat.Who], r.Era)
 		}
+	}
+	if c.Standby != nil {
+		s.applyStandby(c.Standby)
 	}
 	if c.Pin != nil {
 		s.pins[c.Pin.Subregion] = append(s.pins[c.Pin.Subregion], *c.Pin)

@@ -19,7 +19,7 @@ const FloodWait = 700 * time.Millisecond
 // Reaches reports whether control process c has a link with storage node n: whether n keeps a log that c follows.
 func (p *Plan) Reaches(c, n int) bool { return slices.ContainsFunc(p.Held(n), p.Followed(c).Contains) }
 
-// ControlsOf returns the control processes that storage node n calls.
+// ControlsOf returns the replicas that storage node n dials.
 func (p *Plan) ControlsOf(n int) (controls []int) {
 	for _, c := range p.ActiveControls() {
 		if p.Reaches(c, n) {
@@ -29,7 +29,18 @@ func (p *Plan) ControlsOf(n int) (controls []int) {
 	return controls
 }
 
-// PeersOf returns the other control processes that may have a storage node in common with c.
+// StandbysOf returns the standbys that storage node n may have to dial.
+func (p *Plan) StandbysOf(n int) (standbys []int) {
+	near := p.Widen(p.LogsOf(Span{n, n}), StorageReach)
+	for shard := p.ShardOf(near.First); shard <= p.ShardOf(near.Last); shard++ {
+		if standby, found := p.StandbyOf(shard); found && p.Reaches(standby, n) {
+			standbys = append(standbys, standby)
+		}
+	}
+	return standbys
+}
+
+// PeersOf returns the other control processes, standbys included, that may have a storage node in common with c.
 func (p *Plan) PeersOf(c int) []int { return p.controlsWithin(c, 2*StorageReach) }
 
 // CarryReach is how many subregions a digest may be carried along the levee.
@@ -42,7 +53,7 @@ func (p *Plan) LinkedTo(c int) []int { return p.controlsWithin(c, StorageReach+C
 // controlsWithin returns the others that follow a log within so many subregions of those that c follows.
 func (p *Plan) controlsWithin(c, margin int) (others []int) {
 	near := p.Widen(p.Followed(c), margin)
-	for _, other := range p.ActiveControls() {
+	for _, other := range p.AllControls() {
 		if followed := p.Followed(other); other != c && followed.First <= near.Last && near.First <= followed.Last {
 			others = append(others, other)
 		}

@@ -110,7 +110,7 @@ func (p *Plan) Rank(c int) int {
 // ConfirmTogether reports whether the disks of two control processes can confirm a revision while storage is out. Only
 // replicas are sure to be on two machines, and at two sites. Where shards have none, any two processes must do.
 func (p *Plan) ConfirmTogether(a, b int) bool {
-	return a != b && (p.Replicas == 1 || p.Serves(a) == p.Serves(b))
+	return a != b && !p.IsStandby(a) && !p.IsStandby(b) && (p.Replicas == 1 || p.Serves(a) == p.Serves(b))
 }
 
 // Owned returns the subregions that control process c answers for.

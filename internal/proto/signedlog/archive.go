@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"example.com/levee/internal/platform/disk"
@@ -22,11 +23,12 @@ const (
 
 // Tables on disk. Every key is a table, the log, and then:
 const (
-	tableBatch   = 'b' // incarnation, seq: the first signed batch to come with that number
-	tableFork    = 'f' // incarnation, seq, hash: any other
-	tableHead    = 'h' // incarnation and, for a rival branch, its first hash: the branch's tip
-	tableIndex   = 'i' // period, then a batch's or fork's key: its rows of that period
-	tableHorizon = 'x' // a signed Horizon: see horizonKey
+	tableBatch     = 'b' // incarnation, seq: the first signed batch to come with that number
+	tableFork      = 'f' // incarnation, seq, hash: any other
+	tableHead      = 'h' // incarnation and, for a rival branch, its first hash: the branch's tip
+	tableOlderHead = 'j' // the same, among skipped batches: see Older
+	tableIndex     = 'i' // period, then a batch's or fork's key: its rows of that period
+	tableHorizon   = 'x' // a signed Horizon: see horizonKey
 )
 
 // Archive is one node's copy of one log. Only Rows, Find and Touching are safe
@@ -41,12 +43,16 @@ type Archive struct {
 	// tips is the end of every branch held.
 	//
 	// Invariant: a batch is written only if its parent is held or has expired, so each branch
-	// is whole from its chain's floor to its tip.
+	// is whole from its chain's floor to its tip. But see Skip.
 	tips tips
 	// horizon is the union of the horizons obeyed, and never moves back. signedHorizon is the
 	// one that granted its Time.
 	horizon       Horizon
 	signedHorizon codec.Signed
+	// skip is zero in a copy that is whole, and older is then nil.
+	skip  skip
+	older *Archive
+
 	// lastRival is the end of the list that snapshots follow. It is never nil.
 	lastRival *arrival
 	// appended is the last batch that this copy signed itself.
@@ -61,7 +67,7 @@ func Open(plan *roster.Plan, public *keys.Public, d disk.Disk, log Log) (*Archiv
 	a.tips.table = a.key(tableHead)
 	err := a.tips.load(d)
 	if err == nil {
-		err = a.loadHorizon()
+		err = errors.Join(a.loadHorizon(), a.loadSkip())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the log of subregion %d is damaged: %w", log.Subregion, err)
@@ -88,13 +94,13 @@ func (a *Archive) forkKey(h Head) []byte {
 // Vector returns how much of the log is held, expired batches included.
 func (a *Archive) Vector() Vector { return a.tips.vector }
 
-// Has reports whether the batch with this head, hash included, is held or has expired. If so,
+// Has reports whether the batch with this head, hash included, is held, has expired or has been skipped. If so,
 // the same is true of all its ancestors.
 func (a *Archive) Has(h Head) bool {
 	switch {
 	case h.Seq == 0:
 		return h.Hash == Hash{}
-	case a.Vector().Contains(h) || a.Expired(h):
+	case a.Vector().Contains(h) || a.Expired(h) || a.Skipped(h):
 		return true
 	}
 	return h.Seq < a.Vector().Of(h.Incarnation).Seq && a.signed(h) != nil
@@ -120,7 +126,7 @@ const (
 	Forked          // kept beside a rival with the same number: its writer cheated
 	Known           // held already
 	Orphan          // its parent is not held
-	Refused         // forged, expired or too large
+	Refused         // forged, expired, skipped or too large
 )
 
 // New reports whether the batch has just been written.
@@ -132,13 +138,13 @@ func (o Outcome) Held() bool { return o.New() || o == Known }
 // Add writes a batch that came from another node. It does not sync.
 func (a *Archive) Add(b *Batch) Outcome {
 	switch {
-	case b.Log != a.Log || len(b.Entries) > MaxEntries || !a.Log.Office && len(b.Signed) > MaxBatchSize, a.Expired(b.Head):
+	case b.Log != a.Log || len(b.Entries) > MaxEntries || !a.Log.Office && len(b.Signed) > MaxBatchSize, a.Expired(b.Head), a.Skipped(b.Head):
 		return Refused
 	case a.Has(b.Head):
 		return Known
 	case !b.Genuine(a.public):
 		return Refused
-	case !a.Has(b.Parent):
+	case !a.Has(b.Parent), a.Skipped(b.Parent) && !a.skip.Floors.Contains(b.Parent):
 		return Orphan
 	}
 	return a.write(b)

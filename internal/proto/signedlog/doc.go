@@ -8,7 +8,7 @@
 // Invariants:
 //   - No start of a writer changes another start's chain, and every rival is kept. So two copies of a
 //     log merge by union, and recovery is only copying.
-//   - A copy holds each branch whole, from its chain's floor to its tip.
+//   - A copy holds each branch whole, from its chain's floor to its tip. Only a standby's may have skipped the first part.
 //   - A floor rises only by a Horizon that the Authority has signed, and never falls within an era.
 //   - An honest node signs a Statement only while it holds the log up to the position asked about. So a
 //     batch and a Statement that leaves out one of its rows prove cheating: see Withheld.

@@ -154,6 +154,8 @@ func (a *Archive) Expire(signed codec.Signed) bool {
 	if rises && h.Sealed != 0 {
 		changes = append(changes, a.pruneIndex()...)
 	}
-	a.disk.Write(changes...)
+	if a.disk.Write(changes...); a.older != nil {
+		a.older.Expire(signed)
+	}
 	return true
 }

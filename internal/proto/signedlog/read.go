@@ -119,6 +119,9 @@ func (a *Archive) Spent(limit Head, maxBytes int, needed func(*Batch) bool) (flo
 // SpentFrom is Spent, starting from a floor that Spent has returned and that no horizon has granted
 // yet.
 func (a *Archive) SpentFrom(floor, limit Head, maxBytes int, needed func(*Batch) bool) (_ Head, more bool) {
+	if len(a.skip.Floors) > 0 {
+		return floor, false // it would pass over batches that nobody here has read
+	}
 	// lowest is the first batch of the number being read, so that replicas choose alike.
 	lowest := floor
 	for b := range a.After(Head{Incarnation: floor.Incarnation, Seq: floor.Seq + 1}) {

@@ -65,7 +65,11 @@ func (a *Archive) Ask(s Scope, live Incarnation, excused ...Head) (q *Inquiry, r
 		q.AsOf, rest = q.AsOf[:maxChains], []Scope{s}
 	}
 	for _, h := range q.AsOf {
-		if floor := a.horizon.Floor.Of(h.Incarnation); floor.Seq > 0 {
+		floor := a.horizon.Floor.Of(h.Incarnation)
+		if skipped := a.skip.Floors.Of(h.Incarnation); skipped.Seq > floor.Seq {
+			floor = skipped
+		}
+		if floor.Seq > 0 {
 			q.Floor = append(q.Floor, floor)
 		}
 	}

@@ -24,6 +24,7 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 	}
 	d, err := daemon.OpenControl(ctx, daemon.ControlOptions{
 		Process: forDaemon(p), Authority: *p.Keys.Authority, Sharing: p.Launch.Sharing,
+		Turns: &wakingTurns{dir: p.Path, log: p.Log},
 		Now: func() roster.Time {
 			now := daemon.Now()
 			return now.Add(p.Troubles().ClockOffset(now))

@@ -16,6 +16,10 @@ import (
 // ends: soon after a change, and now and then again for a radio that has restarted.
 func announceSpares(ctx context.Context, d *daemon.Control, radios radiohost.Client, log *slog.Logger) {
 	const lookEvery, repeatEvery = 250 * time.Millisecond, 10 * time.Second
+	select {
+	case <-d.Woken():
+	case <-ctx.Done():
+	}
 	var told []roster.SensorID
 	var toldAt time.Time
 	for ; ctx.Err() == nil; <-bell.Next(lookEvery) {

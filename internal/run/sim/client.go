@@ -62,9 +62,12 @@ func (s *Simulation) replicaFrom(shard, first int, anyWillDo bool) (lastResort *
 	if shard >= s.signed.Shards() {
 		return nil
 	}
-	replicas := s.signed.ReplicasOf(shard)
+	replicas, onStandby := s.signed.ReplicasOf(shard), s.standbyOf(shard) != nil
+	if onStandby {
+		replicas = s.signed.ProcessesOf(shard)
+	}
 	for i := range replicas {
-		if h := s.controls[replicas[(first+i)%len(replicas)]]; h.serving() && (anyWillDo || !h.poor()) {
+		if h := s.controls[replicas[(first+i)%len(replicas)]]; h.serving() && (anyWillDo || !h.poor() && (!onStandby || !h.control.Isolated())) {
 			return h
 		} else if h.serving() {
 			lastResort = h

@@ -64,7 +64,7 @@ func (p *process) expects(from message.Addr) bool {
 func (p *process) dial(to *process, wait time.Duration) {
 	life := p.life
 	again := func() {
-		if p.life == life && p.plan.HasControl(to.addr.Index) {
+		if p.life == life && p.wants(to.addr.Index) {
 			p.dial(to, min(max(2*wait, firstRedial), lastRedial))
 		}
 	}
@@ -75,7 +75,7 @@ func (p *process) dial(to *process, wait time.Duration) {
 			from, at = to, p
 		}
 		switch {
-		case p.life != life:
+		case p.life != life, p.plan.IsStandby(to.addr.Index) && !p.wants(to.addr.Index):
 		case p.sides[to.addr] != nil: // a second call would end the first, and that one the second, for ever
 		case flight > 0 && !to.running && !to.unplugged, resends > maxResends:
 			again()

@@ -39,7 +39,7 @@ func (h *controlHost) open() (_ message.Node, err error) {
 		Plan: h.plan, Index: h.addr.Index, Authority: h.sim.authority, Public: h.sim.public, Revisions: h.credentials.book,
 		Incarnation: h.incarnation(), Disk: h.mountCopy(), Origin: h.rollbacks, Out: h.process, Log: log, Monotonic: monotonic,
 		Reopen: func() { h.later(0, h.life, h.reopen) },
-		Go:     h.setAside,
+		Go:     h.setAside, Turns: turn{h},
 	}
 	if core := h.core; core != nil {
 		options.Worked = h.chargeBatch
@@ -80,6 +80,7 @@ func (h *controlHost) close() {
 	for _, r := range h.waiting {
 		h.sim.after(0, func() { r.sendAgain(h) })
 	}
+	turn{h}.Give()
 	h.control, h.waiting = nil, nil
 }
 

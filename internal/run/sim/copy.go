@@ -29,7 +29,7 @@ type diskCopy struct {
 
 // beginCopy reports whether the process is an empty control process, and some replica offers it a copy.
 func (p *process) beginCopy() bool {
-	if p.addr.Role != message.Control || p.sim.options.CopyRate < 0 || !p.empty() {
+	if p.addr.Role != message.Control || p.plan.IsStandby(p.addr.Index) || p.sim.options.CopyRate < 0 || !p.empty() {
 		return false
 	}
 	p.openBook()

@@ -91,7 +91,7 @@ func (h *storageHost) open() (message.Node, error) {
 	node := h.sim.world.Storage()
 	site, err := storage.OpenSite(h.sim.now, storage.Options{
 		Plan: h.plan, Index: n, Keys: h.sim.root.Storage(h.sim.authority, h.keyedFor, n, h.credentials.rekeys), Public: h.sim.public, Revisions: h.credentials.book,
-		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process,
+		Incarnation: h.incarnation(), Disk: h.mount(), Out: h.process, DialStandbys: h.dialStandbys,
 	}, h.sim.medium.Port(transceiver.OfStorage(n)), node.Open)
 	if err != nil {
 		return nil, err

@@ -53,6 +53,9 @@ func (s *Simulation) watchReplicas() {
 		if !answers(h) {
 			continue
 		}
+		if h.plan.IsStandby(i) {
+			h.do(func() { h.control.GoToSleep(h.time()) })
+		}
 		for _, other := range h.plan.ReplicasOf(h.shard()) {
 			if other != i {
 				h.do(func() { h.control.SawControl(h.time(), other, answers(s.controls[other])) })
@@ -85,6 +88,9 @@ func (s *Simulation) Observe(replica int) (loadgen.Observation, bool) {
 	var episodes []alarm.Episode
 	for shard := range s.signed.Shards() {
 		h := s.controls[s.signed.ReplicasOf(shard)[replica%s.signed.Replicas]]
+		if !h.serving() && s.standbyOf(shard) != nil {
+			h = s.standbyOf(shard)
+		}
 		if !h.serving() || h.plan.Subregions() < s.signed.Subregions() {
 			return o, false
 		}

@@ -62,6 +62,8 @@ type process struct {
 	sides map[message.Addr]*side
 	ends  map[message.Addr]*linkEnd
 	dirty []*linkEnd
+	// standbys are those that a storage node dials for now.
+	standbys []int
 	// backhaul is a storage node's link, or a degraded site's. between leads from a control process's
 	// site to the others. Each is nil if it slows nothing.
 	backhaul, between *backhaul.Line
@@ -97,6 +99,7 @@ func (p *process) boot() {
 		p.core = &processor{share: p.budget}
 		p.mark()
 	}
+	p.standbys = nil
 	p.sides, p.ends = map[message.Addr]*side{}, map[message.Addr]*linkEnd{}
 	p.dialAll()
 	p.guard(func() {

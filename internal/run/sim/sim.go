@@ -135,7 +135,9 @@ type Simulation struct {
 	sensors   []*sensorsHost
 	storage   []*storageHost
 	controls  []*controlHost
-	streams   []*streamClient
+	// waking has the standbys that hold a turn.
+	waking  []*controlHost
+	streams []*streamClient
 	// turn spreads queries over the replicas.
 	turn int
 	// actionCounts counts the operator's actions on each subject.

@@ -129,7 +129,7 @@ func (s *Server) andRefilled(silent []int) []int {
 // readNote is readChange for an action that goes in an office log. The twin is enough to check its token
 // with, since the action is withdrawn if that proves to have been revoked.
 func (s *Server) readNote(c *call, limit int64, note any) (taken roster.Time, err error) {
-	return s.readChange(c, limit, note, s.peers.twins())
+	return s.readChange(c, limit, note, slices.DeleteFunc(s.peers.twins(), s.sleeps))
 }
 
 // readRevision is readChange for a revision, which must be numbered after those of every process.

@@ -13,6 +13,9 @@ import (
 )
 
 func (s *Server) notReady() error {
+	if s.Node.Asleep() {
+		return s.refuseAsleep()
+	}
 	return problem(http.StatusServiceUnavailable, "control %d is catching up after a start: ask another, or try again shortly", s.Index)
 }
 

@@ -18,13 +18,13 @@ func (s *Server) shardsLacking(c *call, state *revision.State, unreached []int) 
 	held := make([]bool, s.Plan.Shards())
 	var asking sync.WaitGroup
 	for shard := range held {
-		replicas := slices.DeleteFunc(slices.Clone(s.Plan.ReplicasOf(shard)), func(index int) bool { return !slices.Contains(saved, index) })
+		replicas := slices.DeleteFunc(slices.Clone(s.Plan.ProcessesOf(shard)), func(index int) bool { return !slices.Contains(saved, index) })
 		if len(replicas) > 0 && s.savedByEveryPartner(replicas[0], saved) {
 			held[shard] = true
 			continue
 		}
 		asking.Go(func() {
-			held[shard] = slices.ContainsFunc(replicas, func(index int) bool { return s.storedAround(c, index, state) })
+			held[shard] = slices.ContainsFunc(replicas, func(index int) bool { return !s.sleeps(index) && s.storedAround(c, index, state) })
 		})
 	}
 	asking.Wait()
@@ -36,10 +36,10 @@ func (s *Server) shardsLacking(c *call, state *revision.State, unreached []int) 
 	return lacking
 }
 
-// savedByEveryPartner is false for a process that has none.
+// savedByEveryPartner is false for a process that has none. A standby counts even while it sleeps, since it may wake later.
 func (s *Server) savedByEveryPartner(index int, saved []int) bool {
 	partners := slices.DeleteFunc(s.Plan.ActiveControls(), func(other int) bool { return !s.Plan.ConfirmTogether(index, other) })
-	return len(partners) > 0 && len(without(partners, saved)) == 0
+	return len(partners) > 0 && len(without(append(partners, s.Plan.ProcessesOf(s.Plan.Serves(index))...), saved)) == 0
 }
 
 // storedAround reports whether most of a process's storage nodes come to have a state's revisions.

@@ -36,6 +36,9 @@ func (s *Server) keep(a *api.Action, shards []int, q api.Query, shown *api.Shown
 
 // exchangeKept serves another process's keeper, even before this one has caught up.
 func (s *Server) exchangeKept(c *call) error {
+	if s.Node.Asleep() {
+		return s.refuseAsleep()
+	}
 	var r keeper.Request
 	if err := c.readJSON(4<<20, &r); err != nil {
 		return err
@@ -89,6 +92,7 @@ func (h keeperHost) ShardsOf(id string) []int {
 // fittest puts the ready ones first. Among those the replicas come first, which stand at other sites, and then the next in turn.
 func (h keeperHost) fittest(others []int) (indexes []int, all bool) {
 	s := h.s
+	others = slices.DeleteFunc(others, s.sleeps)
 	indexes, states := s.peers.states.notDown(others), s.peers.states.all()
 	distance := func(i int) int {
 		d := (i - s.Index + len(states)) % len(states)

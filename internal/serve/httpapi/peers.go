@@ -186,21 +186,25 @@ func (p *peers) othersThat(pass func(index int) bool) []int {
 	return slices.DeleteFunc(p.others(), func(index int) bool { return !pass(index) })
 }
 
-// twins returns the shard's other replicas.
+// twins returns the shard's other processes.
 func (p *peers) twins() []int {
 	return p.othersThat(func(index int) bool { return p.plan.Serves(index) == p.shard })
 }
 
 // partners returns those whose disks can confirm a revision with this one's: its twins, or all where shards have no replicas.
+// A standby's are the replicas, which have all that its shard holds without storage.
 func (p *peers) partners() []int {
+	if p.plan.IsStandby(p.index) {
+		return p.twins()
+	}
 	return p.othersThat(func(index int) bool { return p.plan.ConfirmTogether(p.index, index) })
 }
 
-// near returns the partners, and the processes of the shards beside this one.
+// near returns the partners, the shard's other processes, and the replicas of the shards beside it.
 func (p *peers) near() []int {
 	return p.othersThat(func(index int) bool {
 		apart := p.plan.Serves(index) - p.shard
-		return apart == -1 || apart == 1 || p.plan.ConfirmTogether(p.index, index)
+		return apart == 0 || (apart == -1 || apart == 1) && !p.plan.IsStandby(index) || p.plan.ConfirmTogether(p.index, index)
 	})
 }
 

@@ -40,7 +40,9 @@ func (s *Server) bearingOn(asked, unreachable []int) []int {
 }
 
 // servesSlowStart reports whether a process that has yet to catch up is the best that its shard has.
-func (s *Server) servesSlowStart() bool { return s.Node.LongStarted() && !s.replicaIsReady() }
+func (s *Server) servesSlowStart() bool {
+	return !s.Node.Asleep() && s.Node.LongStarted() && !s.replicaIsReady()
+}
 
 // markCatchingUp makes the process's own parts of a concluded answer unavailable. It may have yet to read an enrolment or an alarm that bears on them.
 func (s *Server) markCatchingUp(a *api.Answer) {

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -204,6 +205,12 @@ func (k *Keeper) Behind() bool {
 
 // Digests are the same for two processes only if they have the same answers.
 func (k *Keeper) Digests() kept.Digests { return k.store.Under("") }
+
+// LevelWith reports whether another process has just the answers that this one has, and this one is taking none.
+func (k *Keeper) LevelWith(ctx context.Context, peer int) bool {
+	reply, err := k.ask(ctx, peer, Request{Under: []string{""}})
+	return err == nil && len(k.seats)+len(k.briefSeats) == 0 && maps.EqualFunc(reply.Digests, k.Digests(), bytes.Equal)
+}
 
 // Run compares the store with the others' of its circle until ctx ends: every other time with the fittest peer's, and between those with each in turn.
 func (k *Keeper) Run(ctx context.Context) {

@@ -50,6 +50,9 @@ const ControlDownAfter = view.DownAfter
 func (n *Node) SawControl(now roster.Time, index int, answers bool) {
 	n.lock(now)
 	defer n.mu.Unlock()
+	if n.Asleep() || n.Plan.IsStandby(index) {
+		return // a standby's own replicas watch it, by their links
+	}
 	answers = answers && n.OtherRelease(message.ControlAddr(index)) == "" && !n.peers.limps(index) // or it answers, but reads nothing in time
 	n.watcher.WatchControl(index, answers || !n.reopening.latest().HasControl(index))
 }
@@ -58,7 +61,9 @@ func (n *Node) SawControl(now roster.Time, index int, answers bool) {
 func (n *Node) MissedControl(now roster.Time, index int) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	n.watcher.MissedControl(index)
+	if !n.Asleep() && !n.Plan.IsStandby(index) {
+		n.watcher.MissedControl(index)
+	}
 }
 
 // Rules returns those in force, with their defaults filled in.

@@ -49,11 +49,17 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		intake: &n.intake, follower: &n.follower, assessor: &n.assessor, stranding: &n.stranding, changes: &n.changes,
 		deadline: paths.Deadline{Length: plan.Deadline, Grace: n.grace}}
 	n.probes = prober{out: n.Out, log: n.Log, clock: &n.clock, deadline: &n.links.deadline, nodes: n.layout.nodes, pace: pacer{swamped: n.Swamped}}
-	n.follower = follower{out: n.Out, unwritten: n.unwritten, clock: &n.clock, deadline: &n.links.deadline}
-	n.peers = peers{out: n.Out, clock: &n.clock, layout: &n.layout, probes: &n.probes, links: &n.links, startup: &n.startup, watched: n.watcher.Watched, unread: n.unread, me: *newPeer(plan, n.Index)}
+	n.skipper = skipper{plan: plan, out: n.Out, clock: &n.clock, skips: plan.IsStandby(n.Index)}
+	n.filler = filler{out: n.Out, clock: &n.clock, layout: &n.layout}
+	n.follower = follower{skipper: &n.skipper, out: n.Out, unwritten: n.unwritten, clock: &n.clock, deadline: &n.links.deadline}
+	n.peers = peers{out: n.Out, clock: &n.clock, layout: &n.layout, probes: &n.probes, links: &n.links, startup: &n.startup, watched: n.watcher.Watched, unread: n.unread, relieves: n.relieves, me: *newPeer(plan, n.Index)}
 	for _, index := range plan.PeersOf(n.Index) {
-		n.peers.all = append(n.peers.all, newPeer(plan, index))
+		p := newPeer(plan, index)
+		if n.peers.possible = append(n.peers.possible, p); plan.IsStandby(index) && n.peers.isReplica(p) {
+			n.peers.roll.own = p
+		}
 	}
+	n.callRoll()
 	n.reopening = reopening{plan: plan, index: n.Index, clock: &n.clock, peers: &n.peers, startup: &n.startup, gossip: n.gossip,
 		keptDisk: slices.ContainsFunc(n.layout.subregions, n.hadRead),
 		newcomer: !plan.Origin().HasControl(n.Index) && !n.hadRead(n.layout.subregions[0])}
@@ -64,7 +70,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		assessor: &n.assessor, history: n.history, pinner: &n.pinner}
 	n.alarms = alarm.NewIndex()
 	n.reader = reader{plan: plan, startup: &n.startup, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
-		office: n.office, auditor: n.auditor, history: n.history, revoker: n.revoker, precaution: &n.precaution, worked: n.Worked}
+		office: n.office, auditor: n.auditor, history: n.history, revoker: n.revoker, precaution: &n.precaution, duty: &n.duty, worked: n.Worked}
 	n.precaution = precaution{plan: plan, clock: &n.clock, layout: &n.layout, peers: &n.peers, office: n.office, settle: n.assessor.settle}
 	n.carried = carried.New(env, n.office, func(taken roster.Time) { n.clock.HearCarried(taken) })
 

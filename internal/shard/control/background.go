@@ -18,7 +18,7 @@ const stagedPages, subregionPages = 256, 20
 func (n *Node) assembleBackground() {
 	b := &n.background
 	b.judging.Cause, b.judging.Step = budget.Judging, n.watcher.JudgeDanger
-	b.sealing.Cause, b.sealing.Step = budget.Sealing, func() (func(), bool) { return n.history.Seal(n.history.Agreed()) }
+	b.sealing.Cause, b.sealing.Step = budget.Sealing, func() (func(), bool) { return n.history.Seal(n.agreed()) }
 	b.detecting.Cause, b.detecting.Step = budget.Detector, n.watchLosses
 	b.saving.Cause, b.saving.Step = budget.Checkpoint, n.saveLedger
 }

@@ -109,7 +109,11 @@ func (n *Node) readClock(wall roster.Time) {
 		// Callers get the lock in any order, and may wait long for it. Neither is a step of the clock.
 		wall = n.Wall()
 	}
-	if before := n.clock.steadyAt; n.clock.read(wall) {
+	before := n.clock.steadyAt
+	switch jumped := n.clock.read(wall); {
+	case jumped && n.duty.vigil != nil:
+		n.duty.vigil.HeldUp(n.clock.Steady())
+	case jumped:
 		n.comparer.wasAway(n.probes.nextRound())
 		n.assessor.wake(n.probes.nextRound(), wall.Sub(before))
 		for _, node := range n.layout.holding() {

@@ -197,8 +197,9 @@ func (c *comparer) unborn(sub *subregion) bool {
 func (n *Node) RecordsInDoubt(subregions []int) []int {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	mayMissWaking := n.comparer.mayMissWaking()
 	return slices.DeleteFunc(slices.Clone(subregions), func(s int) bool {
-		return !n.layout.owned.Contains(s) || n.comparer.whole(n.layout.subregion(s)) && !n.comparer.mayBeAmongReplicas(n.layout.subregion(s))
+		return !n.layout.owned.Contains(s) || !mayMissWaking && n.comparer.whole(n.layout.subregion(s)) && !n.comparer.mayBeAmongReplicas(n.layout.subregion(s))
 	})
 }
 
@@ -264,7 +265,7 @@ func (n *Node) SureOfActionsSince() api.Time {
 			began = max(began, p.began)
 		}
 	}
-	if n.clock.Verdict() != clock.InStep {
+	if n.clock.Verdict() != clock.InStep || n.comparer.mayMissWaking() {
 		return 0
 	}
 	return n.clock.Now().Add(began.Sub(n.clock.Steady()) + 2*clock.Tolerance).Stamp()

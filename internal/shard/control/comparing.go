@@ -21,7 +21,7 @@ func (l *links) compareClock(node *storageNode, took time.Duration, theirs roste
 
 // compareClock takes a peer's time, or the zero PeerClock if it has fallen silent.
 func (ps *peers) compareClock(from *peer, c message.PeerClock) {
-	index, took := slices.Index(ps.all, from), ps.clock.Steady().Sub(c.Echo)
+	index, took := slices.Index(ps.possible, from), ps.clock.Steady().Sub(c.Echo)
 	if c.Sent != 0 {
 		from.began = ps.clock.Steady().Add(-c.Sent.Sub(steady.Start))
 	}

@@ -51,7 +51,7 @@ func (a *assessor) conditionIf(sub *subregion, holdsMore func(backup *holder) bo
 	switch {
 	case node.down || node.replied == 0:
 		return availability.NodeDown
-	case primary.lagging || slices.ContainsFunc(sub.holders[1:], holdsMore):
+	case primary.lagging || slices.ContainsFunc(sub.holders[1:], holdsMore) || slices.ContainsFunc(sub.holders, (*holder).maySkipRecent):
 		return availability.LogUnread
 	case primary.LacksEarlierStarts():
 		return availability.Restarted

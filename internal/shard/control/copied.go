@@ -15,10 +15,10 @@ import (
 var copiedMark = []byte("copied")
 
 // ownMarks begin the keys that tell what one process has done or seen. All others follow from the logs, or are true of the network.
-var ownMarks = []string{arrivals.Prefix, "Attended/", "Backup began", "Ending/", "Met", "Pending/", "Revoking/", "Saved revisions", "Webhook/"}
+var ownMarks = []string{arrivals.Prefix, "Attended/", "Backup began", "Ending/", "Met", "Pending/", "Relieved", "Revoking/", "Saved revisions", "Webhook/"}
 
 // MayBeCopied reports whether an empty replica would gain by a copy of the process's disk. It takes no lock.
-func (n *Node) MayBeCopied() bool { return n.Ready() }
+func (n *Node) MayBeCopied() bool { return n.Ready() && !n.Plan.IsStandby(n.Index) }
 
 // AdoptCopy makes a copy of a replica's disk fit for Open. The process must first have saved all the revisions that the replica had.
 func AdoptCopy(d disk.Disk) {

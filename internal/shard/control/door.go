@@ -63,7 +63,7 @@ func (node *storageNode) admit(now steady.Time, m *message.Message) *message.Mes
 // admitFetched is the rest of admit for a reply to a fetch, and needs the lock.
 func (node *storageNode) admitFetched(now steady.Time, reply *message.Batches) *message.Message {
 	door := &node.door
-	if source, _ := node.source(reply.Fetch.Log); source == nil || !source.Asked(reply) {
+	if source, h := node.source(reply.Fetch.Log); source == nil || !source.Asked(reply) && !h.fills(reply) && !h.start.answeredBy(reply) {
 		if reply.Horizon != nil && door.take(&door.words, now, 1) {
 			return &message.Message{Horizon: reply.Horizon}
 		}

@@ -168,6 +168,15 @@ func (in *intake) takeBatches(leader *peer, node *storageNode, reply *message.Ba
 	if reply = in.legible(sender(leader, node), reply); reply.Horizon != nil {
 		in.history.TakeHorizon(reply.Horizon)
 	}
+	switch {
+	case h.start.answeredBy(reply):
+		in.follower.skipper.take(h, reply)
+		in.grown(h.sub)
+		return
+	case h.fills(reply):
+		in.takeOlder(leader, h, reply)
+		return
+	}
 	var added []*signedlog.Batch
 	kept := func(b *signedlog.Batch, outcome signedlog.Outcome) {
 		in.enter(h, b, outcome, false)

@@ -13,6 +13,7 @@ type follower struct {
 	clock     *timekeeping
 	deadline  *paths.Deadline
 	startup   *startup
+	skipper   *skipper
 	backlog   backlog
 }
 
@@ -39,9 +40,11 @@ func (f *follower) catchUp(h *holder) (caughtUp bool) {
 		return false // what the batches bring to light could not be dated
 	}
 	for _, s := range h.sources() {
-		if s.FarAhead() {
+		switch {
+		case s == &h.data && f.skipper.holdsBack(h):
+		case s.FarAhead():
 			f.awaitTurn(h, s)
-		} else {
+		default:
 			f.pull(h, s)
 		}
 	}

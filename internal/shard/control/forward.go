@@ -104,7 +104,7 @@ func (f *forwarder) forward(sub *subregion, l *letter) {
 	p.tip, p.ahead, l.stage = b.Head, p.ahead+catchup.Cost(b), pushForwarded
 	if l.peer == nil {
 		relayed := l.node.relay(l.m)
-		for _, peer := range f.peers.all {
+		for _, peer := range f.peers.possible {
 			if peer.followed.Contains(sub.index) && !peer.spared.Load() {
 				f.out.Send(peer.addr, relayed)
 			}

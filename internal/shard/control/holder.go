@@ -29,6 +29,9 @@ type holder struct {
 	// fruitless is set from when it is given a turn until a fetch brings something new.
 	fruitless bool
 
+	// start is used only by a standby.
+	start recentStart
+
 	debt debt
 	stall
 }

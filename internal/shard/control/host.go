@@ -27,6 +27,7 @@ func (h host) Condition(s int) availability.Reason {
 func (h host) Facts(s int) availability.Facts       { return h.n.assessor.facts(h.n.layout.subregion(s)) }
 func (h host) Judges(s int) (bool, bool)            { return h.n.startup.judges(h.n.layout.subregion(s)) }
 func (h host) ReadFrom(s int) roster.Period         { return h.n.history.ReadFrom(s) }
+func (h host) SkippedUntil(s int) roster.Time       { return h.n.history.SkippedUntil(s) }
 func (h host) Checkpoint()                          { h.n.reader.checkpoint() }
 func (h host) OtherRelease(who message.Addr) string { return h.n.OtherRelease(who) }
 

@@ -53,6 +53,8 @@ type subregion struct {
 
 	waking  waking
 	passage passage
+	// filling is nil unless a holder is being asked for batches that were skipped.
+	filling *filling
 }
 
 // servedPerSecond is the bytes that one storage node may fetch.
@@ -125,7 +127,7 @@ func (l *layout) holds(b *signedlog.Batch) bool {
 	if b.Log.Office {
 		archive = l.subregion(b.Log.Subregion).office
 	}
-	return !archive.Expired(b.Head) && archive.Has(b.Head)
+	return !archive.Expired(b.Head) && !archive.Skipped(b.Head) && archive.Has(b.Head)
 }
 
 func (l *layout) ownedSubregions() []*subregion {

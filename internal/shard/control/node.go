@@ -36,6 +36,7 @@ import (
 	"example.com/levee/internal/shard/local"
 	"example.com/levee/internal/shard/office"
 	"example.com/levee/internal/shard/prove"
+	"example.com/levee/internal/shard/standby"
 )
 
 // Options is all that a control process is given.
@@ -76,6 +77,8 @@ type Options struct {
 	OtherRelease func(message.Addr) string
 	// MachineOf names the machine that a process runs on, if there are several. It is a callback, and may be nil.
 	MachineOf func(message.Addr) string
+	// Turns rations the wakings of a machine's standbys. It is a callback, and may be nil.
+	Turns standby.Turns
 	// Worked is told of the work on each batch, for a host that puts a price on it. It may be nil.
 	Worked func(budget.Work, *signedlog.Batch)
 	// Log may be nil.
@@ -109,12 +112,15 @@ type Node struct {
 	stranding  stranding
 	overrun    overrun
 	errands    errands
+	duty       duty
 
 	// Reading the logs.
 	peers      peers
 	links      links
 	probes     prober
 	follower   follower
+	skipper    skipper
+	filler     filler
 	intake     intake
 	reader     reader
 	precaution precaution
@@ -163,7 +169,11 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	}
 	n := &Node{Options: o, mail: newMail(), layout: newLayout(plan, o.Index, o.Incarnation)}
 	n.mu.Clock = o.Monotonic
+	if plan.Standby {
+		n.Out = hush{n, o.Out}
+	}
 	owned, followed, named := n.layout.owned, n.layout.followed, plan.FirstOwned(o.Index)
+	emptyIfRelieved(o.Disk)
 	office.MarkNew(o.Disk, o.Revisions)
 	err := disk.Claim(o.Disk, fmt.Sprintf("the control center of subregions %d-%d of the network begun at %v", named.First, named.Last, plan.Start),
 		migrations(plan, followed)...)
@@ -222,11 +232,9 @@ func Open(now roster.Time, o Options) (*Node, error) {
 	if err := n.savings.Resume(now); err != nil {
 		return nil, err
 	}
-	began := n.clock.Now()
-	n.startup.began = n.clock.Steady()
 	n.startup.beganEmpty = !slices.ContainsFunc(n.layout.subregions, func(sub *subregion) bool { return len(sub.office.Vector()) > 0 })
-	// Replicas that start together take different beats. In step, each would write the same records before it heard of the others'.
-	n.schedule = schedule{beat: plan.Rank(o.Index), beatAt: began, lastBeat: began, checkpointAt: n.clock.Steady().Add(checkpointEvery)}
+	n.startSchedule()
+	n.beginDuty()
 	return n, nil
 }
 

@@ -20,9 +20,14 @@ func (c *comparer) loadMet(origin uint64) {
 	c.origin = binary.BigEndian.AppendUint64(nil, origin)
 	c.loadExchanged()
 	if c.metSaved = bytes.Equal(c.disk.Get(metKey), c.origin); c.metSaved {
-		for i := range c.of {
-			c.of[i].met = true
-		}
+		c.noteAllMet()
+	}
+}
+
+// noteAllMet is for a process that is known to have confirmed nothing which its disk lacks.
+func (c *comparer) noteAllMet() {
+	for i := range c.of {
+		c.of[i].met = true
 	}
 }
 

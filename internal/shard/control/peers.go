@@ -77,8 +77,13 @@ type peers struct {
 	// unread returns for how long messages have been waiting for the lock.
 	unread func() time.Duration
 
-	// all is in order of index, and me is this process as they see it.
-	all    []*peer
+	// relieves is the node's.
+	relieves func(standby *peer) bool
+
+	// possible is fixed, and so can be read without the lock. all leaves out the standbys that sleep.
+	possible, all []*peer
+	roll          rollCall
+	// me is this process as they see it.
 	me     peer
 	tellAt steady.Time
 	// No peer counts as silent before listenUntil.
@@ -95,8 +100,8 @@ func newPeer(plan *roster.Plan, index int) *peer {
 
 // find returns nil for a process that is no peer. Which they are is fixed, so it needs no lock.
 func (ps *peers) find(addr message.Addr) *peer {
-	if i := slices.IndexFunc(ps.all, func(p *peer) bool { return p.addr == addr }); i >= 0 {
-		return ps.all[i]
+	if i := slices.IndexFunc(ps.possible, func(p *peer) bool { return p.addr == addr }); i >= 0 {
+		return ps.possible[i]
 	}
 	return nil
 }
@@ -276,6 +281,7 @@ func (ps *peers) announce() {
 	said.Records, said.Watched = ps.comparer.tell(), ps.watched()
 	for _, p := range ps.all {
 		p.spared.Store(ps.spares(p))
+		said.Relieves = p == ps.roll.own && ps.relieves(p)
 		if said.Clock = ps.clock.toPeer(p); ps.isReplica(p) || p.cadence.Sends(said) {
 			ps.out.Send(p.addr, &message.Message{Leading: new(said)})
 		}

@@ -7,6 +7,7 @@ import (
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/shard/audit"
@@ -30,6 +31,7 @@ type reader struct {
 	history    *history.History
 	revoker    *office.Revoker
 	precaution *precaution
+	duty       *duty
 	worked     func(budget.Work, *signedlog.Batch)
 }
 
@@ -52,6 +54,14 @@ func (rd *reader) enter(sub *subregion, b *signedlog.Batch) []ledger.Verified {
 	rd.revoker.NoteRead(sub.view, b)
 	rd.precaution.noteBatch(sub)
 	return reports
+}
+
+// enterOlder is enter for a batch of readings that was skipped.
+func (rd *reader) enterOlder(sub *subregion, b *signedlog.Batch) {
+	rd.worked(budget.Entering, b)
+	reports := rd.ledger.Verify(b)
+	rd.followUp(reports, rd.ledger.EnterUntold(reports))
+	rd.revoker.NoteRead(sub.view, b)
 }
 
 // enterAgain takes in the claims of a revoked sensor that have come to count.
@@ -80,6 +90,11 @@ func (rd *reader) enterVerified(sub *subregion, reports []ledger.Verified) {
 			rd.auditor.Reaudit(sub.view, taken)
 		}
 	}
+	rd.followUp(reports, conflicts)
+}
+
+// followUp files what some reports that have been entered have brought to light.
+func (rd *reader) followUp(reports []ledger.Verified, conflicts []report.Claim) {
 	rd.recordVoids(rd.ledger.Voids(reports))
 	for _, c := range conflicts {
 		rd.auditor.AccuseSensor(c)
@@ -107,6 +122,9 @@ func (rd *reader) readRecords(sub *subregion, b *signedlog.Batch) {
 	for _, r := range records {
 		if r.Event != nil && r.Event.Kind == api.Misbehaviour && r.Event.Step == alarm.Clear && rd.layout.owned.Contains(sub.index) {
 			rd.detector.Dismiss(sub.index, r.Event.At)
+		}
+		if r.Action != nil || r.Order != nil {
+			rd.duty.actedAt = rd.clock.Steady()
 		}
 		rd.office.Apply(sub.view, b.Head, r)
 		rd.history.Apply(sub.view, b.Head, r)

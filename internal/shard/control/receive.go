@@ -30,6 +30,10 @@ func (n *Node) handle(l *letter, m *message.Message) {
 // dispatch hands a message to the part that it is for. If it is a primary's new batch, it returns what became of that.
 func (n *Node) dispatch(l *letter, m *message.Message) signedlog.Outcome {
 	p, node := l.peer, l.node
+	if n.Asleep() {
+		n.hearAsleep(l, m)
+		return signedlog.Refused
+	}
 	if p == nil && node == nil { // such a link carries only digests
 		n.carried.Receive(l.from, m)
 		return signedlog.Refused
@@ -94,7 +98,7 @@ func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
 		n.sharer.takeBatches(p, catchup.Decline(m.Batches.Fetch, message.NotYet))
 	case m.Batches != nil:
 		n.sharer.takeBatches(p, m.Batches)
-	case m.Stored != nil && !n.LeavesWith(p.addr.Index):
+	case m.Stored != nil && !n.LeavesWith(p.addr.Index) && !n.sharesMachine(p) && n.duty.mayConfirm():
 		n.office.Kept(p.addr, m.Stored)
 	case m.Horizon != nil:
 		n.history.TakeHorizon(m.Horizon)
@@ -130,8 +134,9 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 	case m.Batches != nil:
 		n.intake.takeBatches(leader, node, m.Batches)
 	case m.Stored != nil && m.Stored.Log.Office:
-		shared(m.Stored.Log.Subregion)
-		n.office.Stored(node, m.Stored)
+		if shared(m.Stored.Log.Subregion); n.duty.mayConfirm() {
+			n.office.Stored(node, m.Stored)
+		}
 	case m.Answer != nil:
 		n.auditor.TakeAnswer(node, m.Answer)
 	case m.SegmentReply != nil:
@@ -158,10 +163,10 @@ func (n *Node) serveFetch(p *peer, node *storageNode, f message.Fetch, current b
 	switch {
 	case source == nil && p == nil:
 		return
-	case source == nil:
+	case source == nil, p != nil && catchup.Skips(source.Archive, f):
 		reply.Declined = message.AskHolder
 	case p != nil && !f.Log.Office && n.peers.spares(p):
-	case current && p != nil && f.Tips:
+	case current && p != nil && f.Tips && f.OlderThan == 0:
 		n.Out.Send(p.addr, node.relay(&message.Message{Batches: source.ServeClaim(f)}))
 		return
 	case current && (p != nil || node.served.Left(now)):
@@ -172,7 +177,7 @@ func (n *Node) serveFetch(p *peer, node *storageNode, f message.Fetch, current b
 		n.Out.Send(node.addr, &message.Message{Batches: reply})
 		return
 	}
-	if reply.Declined == message.Served && len(reply.Batches) == 0 {
+	if reply.Declined == message.Served && len(reply.Batches) == 0 && !f.Tips {
 		reply.Declined = message.AskHolder
 		if source.Credible() && node.led() {
 			reply.Declined = message.NotYet
@@ -185,8 +190,16 @@ func (n *Node) serveFetch(p *peer, node *storageNode, f message.Fetch, current b
 func (n *Node) Connected(now roster.Time, who message.Addr) {
 	n.lock(now)
 	defer n.mu.Unlock()
+	if n.gossip.Connected(n.clock.Steady(), who); n.Asleep() {
+		n.duty.linkAsleep(who, true)
+	} else {
+		n.meet(who)
+	}
+}
+
+// meet begins to deal with a process whose link has come up.
+func (n *Node) meet(who message.Addr) {
 	n.carried.Connected(who)
-	n.gossip.Connected(n.clock.Steady(), who)
 	if node := n.layout.find(who); node != nil {
 		n.links.connected(node)
 	} else if p := n.peers.find(who); p != nil {
@@ -206,7 +219,9 @@ func (n *Node) Disconnected(now roster.Time, who message.Addr) {
 	n.lock(now)
 	defer n.mu.Unlock()
 	n.mail.endSession(who)
-	if node := n.layout.find(who); node != nil {
+	if n.Asleep() {
+		n.duty.linkAsleep(who, false)
+	} else if node := n.layout.find(who); node != nil {
 		n.links.broken(node)
 	} else if p := n.peers.find(who); p != nil {
 		n.peers.hear(p, message.Leading{})

@@ -37,6 +37,7 @@ func (n *Node) StorageKeys(node int) []ed25519.PublicKey {
 func (n *Node) screen(from message.Addr, m *message.Message) bool {
 	if m.Revisions != nil {
 		n.gossip.Take(n.clock.Steady(), from, m.Revisions)
+		n.callRoll()
 		n.revoker.Follow()
 		n.revoker.Excuse()
 		return false
@@ -55,6 +56,7 @@ func (n *Node) mayRead() bool {
 
 // tickRevisions passes on new revisions, and has the ledger obey them. The parts that keep their own pace take their turn too.
 func (n *Node) tickRevisions() {
+	n.callRoll()
 	n.revoker.Follow()
 	n.revoker.Excuse()
 	n.revoker.EnterWidenings()
@@ -89,9 +91,13 @@ func (n *Node) Spread(s *revision.State) bool {
 
 // OnMostStorage is Spread for over half of the storage nodes.
 func (n *Node) OnMostStorage(s *revision.State) bool {
-	kept, _ := n.Copies(s)
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	return n.onMostStorage(s)
+}
+
+func (n *Node) onMostStorage(s *revision.State) bool {
+	kept, _ := n.copies(s)
 	return 2*kept > len(n.layout.holding())
 }
 
@@ -106,6 +112,10 @@ func (n *Node) Crossing(s *revision.State) time.Duration {
 func (n *Node) Copies(s *revision.State) (kept, awaited int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	return n.copies(s)
+}
+
+func (n *Node) copies(s *revision.State) (kept, awaited int) {
 	for _, node := range n.layout.holding() {
 		switch {
 		case n.gossip.Keeps(node.addr, s):

@@ -34,6 +34,14 @@ type schedule struct {
 	steps, stepped int
 }
 
+// startSchedule has the process count its age from now.
+func (n *Node) startSchedule() {
+	began := n.clock.Now()
+	n.startup.began = n.clock.Steady()
+	// Replicas that start together take different beats. In step, each would write the same records before it heard of the others'.
+	n.schedule = schedule{beat: n.Plan.Rank(n.Index), beatAt: began, lastBeat: began, checkpointAt: n.clock.Steady().Add(checkpointEvery)}
+}
+
 func (s *schedule) stepAt() roster.Time {
 	if s.stepped == s.steps {
 		return s.beatAt
@@ -49,6 +57,9 @@ func (n *Node) Due() roster.Time {
 }
 
 func (n *Node) due() roster.Time {
+	if n.Asleep() {
+		return n.clock.wallAt(min(n.gossip.Due(), n.duty.reviewAt))
+	}
 	timeout := min(n.probes.due(), n.peers.due(), n.gossip.Due(), n.links.deadline.Due(), n.background.Due(), n.background.danger.Due())
 	return min(n.clock.WallAt(max(n.clock.Now(), n.schedule.stepAt())), n.clock.wallAt(timeout))
 }
@@ -67,7 +78,10 @@ func (n *Node) Tick(now roster.Time) {
 func (n *Node) tick(now roster.Time) (asides [2]func()) {
 	n.lock(now)
 	defer n.mu.Unlock()
-	n.mu.For(budget.Timers)
+	if n.mu.For(budget.Timers); n.Asleep() {
+		n.tickAsleep()
+		return asides
+	}
 	n.tickRevisions()
 	n.peers.tick()
 	n.probes.tick()
@@ -124,6 +138,9 @@ func (n *Node) beginBeat() {
 	} else if n.unwritten() < unwrittenForSegments {
 		n.history.Beat()
 		n.later(&n.background.sealing)
+	}
+	if n.skipper.skips && n.mayFill() {
+		n.filler.beat()
 	}
 	if n.judgeSoon(); n.ledger.Unsaved() > maxUnsaved/2 {
 		n.later(&n.background.saving)
@@ -192,6 +209,9 @@ func (n *Node) everyHeartbeat() {
 		}
 	}
 	n.watcher.WatchReplicas()
+	n.watchStandby()
+	n.reviewShift()
+	n.rejoinFilled()
 	n.office.DateRestore()
 	if n.Ready() {
 		n.later(&n.background.detecting)
@@ -204,7 +224,7 @@ func (n *Node) everyHeartbeat() {
 		if n.Ready() {
 			n.reader.recordHeardSpares()
 		}
-		if agreed := n.history.Agreed(); agreed != 0 {
+		if agreed := n.agreed(); agreed != 0 {
 			n.ledger.ForgetFarAhead(agreed)
 			n.carried.Expire(agreed)
 		}
@@ -216,6 +236,7 @@ func (n *Node) tendNode(node *storageNode) {
 	if !node.down && node.replied != 0 {
 		for _, h := range node.holders {
 			n.intake.catchUp(h)
+			n.skipper.tend(h)
 			n.follower.offer(h)
 			n.follower.compareHorizons(h)
 		}
@@ -234,16 +255,18 @@ func (n *Node) tendSubregion(sub *subregion) {
 		n.watcher.WatchNode(sub.index)
 	}
 	n.watcher.WatchAudible(sub.index)
-	n.history.Expire(sub.view, n.history.Agreed())
+	n.history.Expire(sub.view, n.agreed())
 	n.history.Tend(sub.view)
-	n.pinner.tend(n.clock.Now(), sub)
+	if sub.data.SkippedBefore() == 0 { // it pins only tips that it holds
+		n.pinner.tend(n.clock.Now(), sub)
+	}
 	for _, backup := range sub.holders[1:] {
 		n.follower.countStall(backup)
 	}
 	if !n.layout.owned.Contains(sub.index) {
 		return
 	}
-	n.office.RecordPlaces(sub.view, n.history.Agreed())
+	n.office.RecordPlaces(sub.view, n.agreed())
 	n.watcher.WatchDates(sub.index)
 	if begun {
 		n.watcher.WatchStuck(sub.index)
@@ -268,7 +291,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 // tendCopies tells the catalog of segments how a node can be reached. Segments wait until recent windows can be answered.
 func (n *Node) tendCopies(node *storageNode) {
 	node.probing.catchingUp = n.history.CatchesUp(node.addr.Index)
-	route := catalog.Route{Working: n.Ready() && !n.clock.Checking() && n.unwritten() < unwrittenForSegments, Up: !node.down && node.replied > node.connectedIn,
+	route := catalog.Route{Working: n.Ready() && (n.duty.needsSegments || n.duty.readsHistory(n.clock.Steady())) && !n.clock.Checking() && n.unwritten() < unwrittenForSegments, Up: !node.down && node.replied > node.connectedIn,
 		Guest: n.peers.guestOf(node), CatchingUp: node.probing.catchingUp, Allowed: min(paths.Allowance(node.probing.trip, false), heartbeat)}
 	if node.leader != nil {
 		route.Leader = &node.leader.addr

@@ -203,7 +203,7 @@ func (hist *History) Tend(sub *view.Subregion) {
 	hist.expireSegments(sub)
 	hist.watchLost(sub)
 	hist.settle(sub)
-	if !hist.layout.Owned.Contains(sub.Index) || hist.clock.Now().Sub(hist.plan.Start) < hist.plan.InForce().SealAfter {
+	if !hist.layout.Owned.Contains(sub.Index) || hist.clock.Now().Sub(hist.plan.Start) < hist.plan.InForce().SealAfter || sub.Data.SkippedBefore() != 0 {
 		return
 	}
 	hist.watchSealing(sub)
@@ -256,14 +256,41 @@ func (hist *History) SealedBy(sub *view.Subregion) (made roster.Time) {
 // yet. That takes the segments of every place where its sensors can be.
 func (hist *History) Unread(sub *view.Subregion) (from, until roster.Time) {
 	places := hist.plan.Widen(roster.Span{First: sub.Index, Last: sub.Index}, 2*hist.plan.Reach)
-	if !hist.layout.Owned.Contains(sub.Index) || hist.catalog.AllRead(places) {
+	if !hist.layout.Owned.Contains(sub.Index) {
 		return 0, 0
 	}
-	return hist.catalog.Unread(places, hist.SealedBy(sub))
+	if !hist.catalog.AllRead(places) {
+		from, until = hist.catalog.Unread(places, hist.SealedBy(sub))
+	}
+	if skipped := hist.SkippedUntil(sub.Index); skipped != 0 {
+		return 0, max(until, skipped)
+	}
+	return from, until
 }
 
-// ReadFrom returns the period from which on no segment that bears on the danger in an owned subregion is still to come.
+// SkippedUntil returns the time from which on no skipped batch bears on a subregion, or 0 if none does. A report can witness the next period.
+func (hist *History) SkippedUntil(s int) (until roster.Time) {
+	for log := range hist.plan.LogsOf(roster.Span{First: s, Last: s}).All {
+		if !hist.layout.Followed.Contains(log) {
+			continue
+		}
+		if before := hist.layout.Subregion(log).Data.SkippedBefore(); before != 0 {
+			until = max(until, hist.plan.PeriodStart(before+1))
+		}
+	}
+	return until
+}
+
+// ReadFrom returns the period from which on nothing old that bears on the danger in an owned subregion is still to come.
 func (hist *History) ReadFrom(s int) roster.Period {
+	from := hist.segmentsReadFrom(s)
+	if skipped := hist.SkippedUntil(s); skipped != 0 {
+		from = max(from, hist.plan.PeriodAt(skipped.Add(hist.judgingDuty.watcher.LongestWindow(s)))+1)
+	}
+	return from
+}
+
+func (hist *History) segmentsReadFrom(s int) roster.Period {
 	near := hist.plan.Widen(roster.Span{First: s, Last: s}, 1)
 	if hist.catalog.AllRead(near) {
 		return 0
@@ -334,11 +361,12 @@ func (hist *History) watchCopies(index int) {
 }
 
 // Unseen returns a test of whether a period may have had readings that are in no log any more, and that the ledger
-// lacks: they have expired, or are in a segment that is unread or lost. Every holder would deny those.
+// lacks: they have expired or been skipped, or are in a segment that is unread or lost. Every holder would deny those.
 func (hist *History) Unseen(sub *view.Subregion) func(roster.Period) bool {
 	from, until := hist.catalog.Unread(roster.Span{First: sub.Index, Last: sub.Index}, roster.Never)
 	horizon, _ := sub.Data.Horizon()
 	expired := max(horizon.Time, hist.clock.Date().Add(-hist.plan.InForce().Retention))
+	expired = max(expired, hist.SkippedUntil(sub.Index))
 	lost := hist.catalog.Lost(sub.Index)
 	return func(p roster.Period) bool {
 		start := hist.plan.PeriodStart(p)

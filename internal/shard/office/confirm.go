@@ -88,6 +88,9 @@ func (o *Office) Confirm() {
 	})
 }
 
+// Idle reports whether every action that the process has taken is on another disk too.
+func (o *Office) Idle() bool { return len(o.unconfirmed) == 0 && len(o.pending.all) == 0 }
+
 // recount goes by the claim of a holder that has started again since its word, perhaps on another disk.
 func (f *pendingRecord) recount() {
 	for _, h := range f.sub.Holders {

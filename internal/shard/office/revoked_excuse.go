@@ -70,7 +70,10 @@ func (r *Revoker) excuse(order revision.Revocation, l *lockout) {
 	if inTurn && (!l.taken || l.reading) || r.clock.Verdict() != clock.InStep || !r.process.Ready() {
 		return
 	}
-	readerUnaware := func(s int) bool { return slices.ContainsFunc(message.Controls(r.plan.ControlsOf(s)), unaware) }
+	readerUnaware := func(s int) bool {
+		awake := slices.DeleteFunc(r.plan.StandbysOf(s), func(c int) bool { return !r.book.State().OnStandby(r.plan.Serves(c)) })
+		return slices.ContainsFunc(message.Controls(append(r.plan.ControlsOf(s), awake...)), unaware)
+	}
 	primaryUnaware := func(s int) bool {
 		node := r.layout.Subregion(s).Primary()
 		return unaware(node.Addr()) || inTurn && node.Down()

@@ -14,6 +14,8 @@ func PulseOf(n *control.Node, now roster.Time) *message.Pulse {
 // RankOf returns a node's rank, whatever it is asked.
 func RankOf(n *control.Node) message.Rank {
 	switch {
+	case n.Asleep():
+		return message.Asleep
 	case !n.Ready():
 		return message.Starting
 	case n.Stranded(), n.Isolated():

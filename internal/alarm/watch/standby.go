@@ -1,0 +1,37 @@
+package watch
+
+import (
+	"fmt"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/proto/message"
+)
+
+// shiftCause is that of the alarm which stands for as long as a shard is on its standby.
+const shiftCause = "standby in use"
+
+// WatchShift must be called once a heartbeat by a standby that is awake, with how many of its shard's replicas are well.
+// It waits until the process has caught up, since an earlier start may have raised the alarm.
+func (w *Watcher) WatchShift(well int) {
+	if !w.process.Ready() || well == w.plan.Replicas {
+		return
+	}
+	owned := w.layout.Owned
+	w.office.Raise(w.layout.Keeper(), alarm.Finding{Kind: api.ControlDown, Cause: shiftCause, Process: message.ControlAddr(w.index).String(), Reason: fmt.Sprintf(
+		"Subregions %v are on their standby, control %d, and have no other left. Bring back or replace their replicas.", api.Span(owned.First, owned.Last), w.index)})
+}
+
+// everServing returns the control processes that may have raised the shard's alarms.
+func (w *Watcher) everServing() []int {
+	shard := w.plan.Serves(w.index)
+	if standby, found := w.plan.StandbyOf(shard); found {
+		return append(w.plan.EverIn(shard), standby)
+	}
+	return w.plan.EverIn(shard)
+}
+
+// offDuty reports whether another control process has been removed, or is a standby that sleeps. The others then end its alarms.
+func (w *Watcher) offDuty(control int) bool {
+	return !w.plan.HasControl(control) || w.plan.IsStandby(control) && control != w.index && !w.revisions.State().OnStandby(w.plan.Serves(control))
+}
