@@ -43,7 +43,7 @@ func TestRefusalsAreProblemsThatNameTheCause(t *testing.T) {
 		{"GET", readings + "&above=80;below=90", viewerToken, "", 400, "semicolon"},
 		{"GET", readings + "&above=%zz", viewerToken, "", 400, "escape"},
 		{"GET", readings + "&subregions=8", viewerToken, "", 400, "no subregion 8"},
-		{"GET", readings + "&format=xml", viewerToken, "", 400, "json, csv or arrow"},
+		{"GET", readings + "&format=xml", viewerToken, "", 400, "json, csv, arrow or geojson"},
 		{"GET", "/v1/alarms?open=1", viewerToken, "", 400, "unknown parameter open"},
 		{"GET", "/v1/sensors?state=gone", viewerToken, "", 400, "state=gone"},
 		{"GET", "/v1/evidence?sensor=1&time=2027-01-04T10:00:00Z", viewerToken, "", 404, "owed no reading"},
