@@ -107,9 +107,13 @@ func (d *Duration) UnmarshalText(text []byte) error {
 
 // Rules is the reply of /v1/rules: those in force, with their defaults filled in.
 type Rules struct {
-	Rules []Rule `json:"rules"`
+	// District is set if the reply is about one. Rules are then its own if Districts has it, and otherwise the network's there.
+	District string `json:"district,omitempty"`
+	Rules    []Rule `json:"rules"`
 	// Applied is the action that put them in force, or nil for the scenario's.
 	Applied *Action `json:"applied"`
+	// Districts has those that have applied their own, which hold in place of the network's.
+	Districts []DistrictRules `json:"districts,omitempty"`
 	// Unwatched has the subregions that no rule covers, where no reading raises an alarm.
 	Unwatched []int `json:"unwatched,omitempty"`
 	// Unreadable says why later rules than these are not in force, if there are any.
@@ -118,10 +122,21 @@ type Rules struct {
 	Reach
 }
 
-// RulesChange is the body of a request that replaces the rules. An empty list brings back the default ones.
+// DistrictRules is the list that a district has applied.
+type DistrictRules struct {
+	District string `json:"district"`
+	// Subregions, as in "3,40-55", is where it holds: in those of the district that any of its rules covers.
+	Subregions string `json:"subregions"`
+	Rules      []Rule `json:"rules"`
+	Applied    Action `json:"applied"`
+}
+
+// RulesChange is the body of a request that replaces the rules. An empty list brings back the default ones, or in a district the network's.
 type RulesChange struct {
 	Note
-	Rules []Rule `json:"rules"`
+	// District is the one whose rules these are. If it is empty they are those of the token's district, or else the network's.
+	District string `json:"district,omitempty"`
+	Rules    []Rule `json:"rules"`
 }
 
 // Peak is the furthest that a reading went during a danger alarm.

@@ -358,6 +358,7 @@ paths:
     get:
       operationId: rules
       summary: The danger rules in force
+      parameters: [{name: district, in: query, description: Give only the rules of this district., schema: {type: string}}]
       responses:
         "200":
           description: The rules, with their defaults filled in.
@@ -367,7 +368,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/era"}]
     post:
       operationId: applyRules
-      summary: Replace the danger rules. An empty list brings back the default ones.
+      summary: Replace the danger rules of the network or a district. An empty list brings back the default ones, or in a district the network's.
       requestBody:
         required: true
         content:
@@ -380,6 +381,7 @@ paths:
                 by: {type: string, maxLength: 100}
                 comment: {type: string, maxLength: 1000}
                 request_id: {$ref: "#/components/schemas/RequestID"}
+                district: {type: string, description: "Whose rules these are. By default they are those of the token's district, or else the network's."}
                 rules: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Rule"}}
       responses:
         "200":
@@ -1669,6 +1671,8 @@ components:
       required: [rules, applied]
       properties:
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+        district: {type: string, description: "The district that the reply is about. `rules` are its own if `districts` has it, and otherwise the network's there."}
+        districts: {type: array, items: {$ref: "#/components/schemas/DistrictRules"}, description: "Those that have applied their own, which hold in place of the network's."}
         unwatched: {allOf: [{$ref: "#/components/schemas/Numbers"}], description: The subregions that no rule covers.}
         unreadable: {type: string, description: "Why later rules than these are not in force, if there are any."}
         applied:
@@ -1680,6 +1684,14 @@ components:
         unreached_controls: {$ref: "#/components/schemas/Numbers"}
         lacking_shards: {$ref: "#/components/schemas/Numbers"}
         unstored: {type: boolean, description: "Not given for rules."}
+    DistrictRules:
+      type: object
+      required: [district, subregions, rules, applied]
+      properties:
+        district: {type: string}
+        subregions: {type: string, description: "Where the list holds: in those of the district's subregions that any of its rules covers."}
+        rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+        applied: {$ref: "#/components/schemas/Action"}
     Series:
       description: Its steps cover as much of the window as lies between the network's start and the watermark.
       type: object

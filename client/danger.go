@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"net/url"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/serve/export"
@@ -27,10 +28,21 @@ func (c *Client) Rules(ctx context.Context) (*api.Rules, error) {
 	return get[api.Rules](ctx, c, "/v1/rules", nil, nil)
 }
 
-// ApplyRules replaces the danger rules, and returns once that is on two disks. None brings back the default ones.
+// RulesOf returns those in force in one district: its own, or else the network's there.
+func (c *Client) RulesOf(ctx context.Context, district string) (*api.Rules, error) {
+	return get[api.Rules](ctx, c, "/v1/rules", nil, url.Values{"district": {district}})
+}
+
+// ApplyRules replaces the network's danger rules, and returns once that is on two disks. None brings back the default ones.
+// With a token that is limited to a district, it is ApplyRulesOf that.
 func (c *Client) ApplyRules(ctx context.Context, rules []api.Rule, note api.Note) (*api.Rules, error) {
+	return c.ApplyRulesOf(ctx, "", rules, note)
+}
+
+// ApplyRulesOf replaces a district's own rules. None brings back the network's.
+func (c *Client) ApplyRulesOf(ctx context.Context, district string, rules []api.Rule, note api.Note) (*api.Rules, error) {
 	note = identified(note)
-	applied, err := revise[api.Rules](ctx, c, "/v1/rules/apply", api.RulesChange{Note: note, Rules: append([]api.Rule{}, rules...)})
+	applied, err := revise[api.Rules](ctx, c, "/v1/rules/apply", api.RulesChange{Note: note, District: district, Rules: append([]api.Rule{}, rules...)})
 	return applied, namingRequest(err, note)
 }
 

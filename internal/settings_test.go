@@ -11,7 +11,7 @@ import (
 
 // A control process does not restart for a setting, so its plan's own fields go out of date.
 func TestAControlProcessReadsTheSettingsInForce(t *testing.T) {
-	stale := regexp.MustCompile(`\b[pP]lan\.(Retention|SealAfter|Remind|Stretches|Lines|Map|Webhook|WebhookOf|Names|Districts?|District(IDs|Of|OfSensor|Named|sIn)|SubregionsOf|Block(Of|At|sAt))\b`)
+	stale := regexp.MustCompile(`\b[pP]lan\.(Retention|SealAfter|Remind|Stretches|Lines|Map|Webhook|WebhookOf|Names|Districts?|District(IDs|At|Of|OfSensor|Named|sIn)|SubregionsOf|Block(Of|At|sAt))\b`)
 	for _, root := range []string{"ledger", "alarm/watch", "alarm/webhook", "shard", "gateway", "serve"} {
 		err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {

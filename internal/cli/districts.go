@@ -162,8 +162,7 @@ func newRedrawing(r *deploy.Root, districts api.Districts, now roster.Time) (*ro
 			districts[i].Name = known.Name
 		}
 	}
-	at := max(now.Stamp(), r.Plan.RedrawnAt().Stamp()+1)
-	return &roster.Redrawing{At: roster.TimeOf(at.UTC()), Districts: districts}, nil
+	return r.Plan.NewRedrawing(districts, now), nil
 }
 
 // readDistricts reads the whole list as a setting. That ends no district, since a slip in a long list would end its tokens for good.

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -20,9 +21,10 @@ func rulesCommand() *cobra.Command {
 	}
 	find, asJSON := clusterFlags(cmd), addJSONFlag(cmd)
 	asYAML := cmd.Flags().Bool("yaml", false, "print a file that apply reads")
+	cmd.PersistentFlags().String("district", "", "the rules of the district with this `name` (default: the token's district, or else the network's)")
 	cmd.MarkFlagsMutuallyExclusive("json", "yaml")
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error {
-		rules, err := c.Rules(cmd.Context())
+		rules, err := rulesInForce(cmd, c)
 		if err != nil {
 			return err
 		}
@@ -40,12 +42,43 @@ func rulesCommand() *cobra.Command {
 	return cmd
 }
 
+// ruledDistrict returns the district that a command is about, or "" for the network.
+func ruledDistrict(cmd *cobra.Command, status *api.Status) (string, error) {
+	flag := cmd.Flag("district")
+	if !flag.Changed {
+		return status.TokenDistrict, nil
+	}
+	d, err := status.Districts.Named(flag.Value.String())
+	if err != nil {
+		return "", usageError(err)
+	}
+	return d.Name, nil
+}
+
+func rulesInForce(cmd *cobra.Command, c *client.Client) (*api.Rules, error) {
+	status, err := c.Status(cmd.Context(), 0)
+	if err != nil {
+		return nil, err
+	}
+	district, err := ruledDistrict(cmd, status)
+	switch {
+	case err != nil:
+		return nil, err
+	case district == "":
+		return c.Rules(cmd.Context())
+	}
+	return c.RulesOf(cmd.Context(), district)
+}
+
 func applyRulesCommand(find func() (client.Config, error), asJSON *bool) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "apply FILE",
 		Short: "Replace the rules of a running network by a file's danger list",
-		Long: `Replace all the rules of a running network by the danger list of a YAML file, which
-may be a scenario. 'danger: []' brings back the default rules.`,
+		Long: `Replace the rules of a running network by the danger list of a YAML file, which
+may be a scenario. 'danger: []' brings back the default rules.
+
+With --district, or with a token that is limited to one, replace only that district's
+own rules. 'danger: []' then brings back the network's.`,
 		Example: "  levee rules apply rules.yaml --comment 'spring tide'",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -64,7 +97,11 @@ may be a scenario. 'danger: []' brings back the default rules.`,
 		if err != nil {
 			return usageError(err)
 		}
-		applied, err := c.ApplyRules(cmd.Context(), rules, *note)
+		district, err := ruledDistrict(cmd, status)
+		if err != nil {
+			return err
+		}
+		applied, err := c.ApplyRulesOf(cmd.Context(), district, rules, *note)
 		if err != nil {
 			return pendingIfUnstored(err)
 		}
@@ -86,14 +123,33 @@ func printRules(cmd *cobra.Command, c *client.Client, asJSON bool, rules *api.Ru
 	if err != nil {
 		return err
 	}
-	origin := "from the scenario"
-	if a := rules.Applied; a != nil {
-		origin = fmt.Sprintf("applied by %s at %v", plain(a.By), a.At)
+	out := cmd.OutOrStdout()
+	if rules.District == "" || len(rules.Districts) == 0 {
+		heading := count(len(rules.Rules), "rule")
+		if rules.District != "" {
+			heading = fmt.Sprintf("%s has the network's %s", plain(rules.District), heading)
+		}
+		err = printRuleList(out, status, heading, "everywhere", rules.Rules, rules.Applied)
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "%s, %s\n\n", count(len(rules.Rules), "rule"), origin)
-	t := newTable(cmd.OutOrStdout(), "RULE", "LEVEL", "WHERE", "MET BY")
-	for _, r := range rules.Rules {
-		where := cmp.Or(r.Subregions, "everywhere")
+	for _, own := range rules.Districts {
+		if rules.District == "" {
+			fmt.Fprintln(out)
+		}
+		heading := fmt.Sprintf("%s has %s of its own, in place of the network's in subregions %s", plain(own.District), count(len(own.Rules), "rule"), cmp.Or(own.Subregions, "(none)"))
+		err = cmp.Or(err, printRuleList(out, status, heading, "the district", own.Rules, &own.Applied))
+	}
+	return err
+}
+
+func printRuleList(out io.Writer, status *api.Status, heading, everywhere string, rules []api.Rule, applied *api.Action) error {
+	origin := "from the scenario"
+	if applied != nil {
+		origin = fmt.Sprintf("applied by %s at %v", plain(applied.By), applied.At)
+	}
+	fmt.Fprintf(out, "%s, %s\n\n", heading, origin)
+	t := newTable(out, "RULE", "LEVEL", "WHERE", "MET BY")
+	for _, r := range rules {
+		where := cmp.Or(r.Subregions, everywhere)
 		if subregions, err := status.Stretches.Parse(r.Subregions); err == nil {
 			where = status.Stretches.Name(subregions)
 		}

@@ -17,6 +17,14 @@ type Book struct {
 	defaults bool
 	// mended has the subregions in which Read has put right what was stored.
 	mended roster.Span
+
+	// applied is how the network's rules came, and is zero for the scenario's.
+	applied api.Action
+	// own has the lists of the districts that have one. network is then the book without them, and
+	// ruledBy the district whose list holds in each subregion, if any does.
+	own     map[roster.DistrictID]ownRules
+	network *Book
+	ruledBy []roster.DistrictID
 }
 
 // NewBook checks the rules that somebody gives. Given none, it has the Defaults.
@@ -35,7 +43,7 @@ func newBook(plan *roster.Plan, rules []api.Rule, strict bool) (*Book, error) {
 		rules = Defaults(plan)
 	}
 	for i, given := range rules {
-		if err := b.add(plan, given, strict); err != nil {
+		if err := b.add(plan, given, strict, func(int) bool { return true }); err != nil {
 			return nil, fmt.Errorf("danger rule %d: %w", i+1, err)
 		}
 	}
@@ -43,7 +51,7 @@ func newBook(plan *roster.Plan, rules []api.Rule, strict bool) (*Book, error) {
 	return b, nil
 }
 
-// Rules returns them all, in order.
+// Rules returns the network's, in order.
 func (b *Book) Rules() []api.Rule { return b.rules }
 
 // In returns the rules of one subregion.
@@ -87,6 +95,11 @@ func (b *Book) CheckLengths(plan *roster.Plan) error {
 
 // CheckWindows refuses a rule whose window would always be partly deleted. Whatever sets rules or the retention must call it.
 func (b *Book) CheckWindows(retention time.Duration) error {
+	for district, own := range b.own {
+		if err := (&Book{rules: own.list}).CheckWindows(retention); err != nil {
+			return fmt.Errorf("district %s: %w", district.Name, err)
+		}
+	}
 	for i, r := range b.rules {
 		if time.Duration(r.Over) > retention && !b.defaults {
 			return fmt.Errorf("danger rule %d: over %v is longer than readings are kept: use %v at most, or a retention of at least %[2]v", i+1, r.Over, api.Duration(retention))
@@ -95,7 +108,8 @@ func (b *Book) CheckWindows(retention time.Duration) error {
 	return nil
 }
 
-func (b *Book) add(plan *roster.Plan, given api.Rule, strict bool) error {
+// add puts a rule in force in those of its subregions that the book is for.
+func (b *Book) add(plan *roster.Plan, given api.Rule, strict bool, isFor func(s int) bool) error {
 	r, err := newRule(plan, given)
 	if err != nil {
 		return err
@@ -110,6 +124,9 @@ func (b *Book) add(plan *roster.Plan, given api.Rule, strict bool) error {
 				return fmt.Errorf("there is no subregion %d: the last is %d", s, len(b.in)-1)
 			}
 			break
+		}
+		if !isFor(s) {
+			continue
 		}
 		here := r
 		if r.Rise != nil && r.Count >= defaultRiseCount { // an author who asks for fewer means thin windows to count

@@ -111,17 +111,24 @@ func (r *Rule) countsHere(here, there int32, side int) bool {
 
 // shareBorders tells each rule with a length which of its neighbours it can leave one to.
 func (b *Book) shareBorders() {
-	for s, rules := range b.in {
-		for i, r := range rules {
-			if r.span == 0 {
-				continue
-			}
-			rules[i] = new(*r) // other subregions have it too
-			for side, next := range [2]int{s - 1, s + 1} {
-				rules[i].yields[side] = next < 0 || next == len(b.in) || slices.ContainsFunc(b.in[next], r.coveredBy)
-			}
+	for s := range b.in {
+		b.shareBordersOf(s)
+	}
+}
+
+// shareBordersOf copies what it changes, since other subregions and books have it too.
+func (b *Book) shareBordersOf(s int) {
+	rules := slices.Clone(b.in[s])
+	for i, r := range rules {
+		if r.span == 0 {
+			continue
+		}
+		rules[i] = new(*r)
+		for side, next := range [2]int{s - 1, s + 1} {
+			rules[i].yields[side] = next < 0 || next == len(b.in) || slices.ContainsFunc(b.in[next], r.coveredBy)
 		}
 	}
+	b.in[s] = rules
 }
 
 // coveredBy reports whether every length that meets the rule meets another too, which is as grave.

@@ -22,7 +22,7 @@ func (b *Book) For(plan *roster.Plan, s int, sensors [roster.Kinds]int) (rules [
 		if r.usual > 0 {
 			r.usual = observed.UsualOf(plan, left, r.Window())
 		}
-		if b.defaults {
+		if b.hasDefaultsIn(s) {
 			count, over := fit(plan, left, r.Threshold)
 			if over != r.Over { // a share of the longer window is slower to meet
 				rules = append(rules, planned)
@@ -40,7 +40,7 @@ func (b *Book) For(plan *roster.Plan, s int, sensors [roster.Kinds]int) (rules [
 func (b *Book) Fits(s int, t api.Threshold) bool {
 	return slices.ContainsFunc(b.in[s], func(r *Rule) bool {
 		planned := t
-		if b.defaults && (t.Over == r.Over && t.Count < r.Count || t.Over > r.Over && stretches(r.Threshold)) {
+		if b.hasDefaultsIn(s) && (t.Over == r.Over && t.Count < r.Count || t.Over > r.Over && stretches(r.Threshold)) {
 			planned.Count, planned.Over = r.Count, r.Over
 		}
 		return Same(r.Threshold, planned)

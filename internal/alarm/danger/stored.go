@@ -27,12 +27,15 @@ func First(plan *roster.Plan) (*Book, error) {
 // InForce returns the last rules that were applied and can be read, or else the first.
 func InForce(plan *roster.Plan, state *revision.State) (*Book, error) {
 	last, err := First(plan)
-	for applied, rules := range state.RuleChanges() {
-		if b, unreadable := Read(plan, rules, roster.TimeOf(applied.At.UTC())); unreadable == nil {
-			last, err = b, nil
+	if err != nil {
+		return nil, err
+	}
+	for _, change := range Changes(plan, state) {
+		if b, unreadable := last.After(plan, change); unreadable == nil {
+			last = b
 		}
 	}
-	return last, err
+	return last, nil
 }
 
 // Read returns the rules that were stored at some time. It takes whatever Stored has given, under any edition of the plan.

@@ -23,7 +23,7 @@ type rulebook struct {
 	retrials   retrials
 }
 
-// edition is one set of rules. applied is zero for the scenario's.
+// edition is which rules hold where, from one change of them or of the districts on. applied is zero for the scenario's.
 type edition struct {
 	*danger.Book
 	applied api.Action
@@ -40,12 +40,16 @@ func (b *rulebook) follow() {
 	}
 	b.state, b.unreadable = state, ""
 	next := 1
-	for applied, rules := range state.RuleChanges() {
-		b.unreadable = ""
+	inForce := b.plan.InForce()
+	for _, change := range danger.Changes(inForce, state) {
+		applied := change.Applied
+		if applied.What == api.VerbRules {
+			b.unreadable = ""
+		}
 		if next < len(b.editions) && b.editions[next].applied == applied {
 			next++
-		} else if book, err := danger.Read(b.plan, rules, roster.TimeOf(applied.At.UTC())); err == nil {
-			b.editions, next = append(slices.Clip(b.editions[:next]), edition{book, applied, rules.Edition(applied)}), next+1
+		} else if book, err := b.editions[next-1].After(inForce, change); err == nil {
+			b.editions, next = append(slices.Clip(b.editions[:next]), edition{book, applied, change.Number}), next+1
 		} else {
 			b.unreadable = fmt.Sprintf("the rules of revision %d cannot be read, and are not in force: %v", applied.Revision, err)
 		}
@@ -90,11 +94,8 @@ func (b *rulebook) during(from, to, checked roster.Time, see func(e *edition, be
 func (w *Watcher) Rules() *api.Rules {
 	book := &w.danger.rules
 	book.follow()
-	e := book.current()
-	rules := &api.Rules{Rules: e.Rules(), Unwatched: e.Unwatched(), Unreadable: book.unreadable}
-	if e.applied.Revision != 0 {
-		rules.Applied = new(e.applied)
-	}
+	rules := book.current().Listed()
+	rules.Unreadable = book.unreadable
 	return rules
 }
 

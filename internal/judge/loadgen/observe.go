@@ -74,7 +74,7 @@ func look(ctx context.Context, c *client.Client, subregions []int, span roster.S
 		return nil
 	}
 	return &Observation{
-		At: now(), Control: status.Control, Alarms: alarms.Alarms, Actions: actions.Actions, Rules: rules.Rules,
+		At: now(), Control: status.Control, Alarms: alarms.Alarms, Actions: actions.Actions, Rules: OneList(rules, status.Subregions),
 		Short: len(actions.Unreachable)+len(alarms.Unreachable) > 0,
 		Nodes: slices.DeleteFunc(status.Nodes, func(n api.Node) bool { return !span.Contains(n.Subregion) }),
 	}

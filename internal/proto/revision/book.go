@@ -165,6 +165,9 @@ func (s *State) Sign(key crypto.Signer, action *api.Action, change Change) (Sign
 	if r.Until = s.until(&r); change.Rules != nil {
 		r.Change.Rules = s.ranked(*change.Rules, r.action())
 	}
+	if change.DistrictRules != nil {
+		r.Change.DistrictRules = s.ranked(*change.DistrictRules, r.action())
+	}
 	if action != nil {
 		action.Revision = r.Number
 	}

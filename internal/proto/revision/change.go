@@ -40,7 +40,9 @@ type Change struct {
 	RevokeToken  string      `cbor:"12,keyasint,omitempty"`
 	RevokeSensor *Revocation `cbor:"13,keyasint,omitempty"`
 	Rules        *Rules      `cbor:"20,keyasint,omitempty"`
-	Webhook      *Webhook    `cbor:"21,keyasint,omitempty"`
+	// DistrictRules is a kind of its own, so that release 0.6.0 does not take them for the network's: see NewRules.
+	DistrictRules *Rules   `cbor:"23,keyasint,omitempty"`
+	Webhook       *Webhook `cbor:"21,keyasint,omitempty"`
 	// IgnoredWebhook is a sealed address that a machine has had without giving an order.
 	IgnoredWebhook []byte `cbor:"22,keyasint,omitempty"`
 
@@ -174,9 +176,11 @@ func (r *Revocation) ExcuseFrom(first roster.Period) {
 // Excuses reports whether it excuses any slot.
 func (r Revocation) Excuses() bool { return r.First < roster.MaxPeriods }
 
-// Rules replaces all the danger rules. The last by Rank, and then in the revisions' order, counts.
+// Rules replaces the danger rules of the network, or of one district. The last by Rank, and then in the revisions' order, counts.
 type Rules struct {
-	// List is empty for the default rules.
+	// District is none for the network's.
+	District roster.DistrictID `cbor:",omitzero"`
+	// List is empty for the default rules, or in a district for the network's.
 	List []api.Rule
 	// Literal says that a list of subregions means just those. Without it, one may stand for all that there were.
 	Literal bool `cbor:",omitempty"`

@@ -80,7 +80,7 @@ func (s *State) Bearing() (sum uint64) {
 
 func (s *State) butRules() (sum uint64, hasRules bool) {
 	for i := range s.entries {
-		if e := &s.entries[i]; e.Change.Rules == nil {
+		if e := &s.entries[i]; e.Change.rules() == nil {
 			sum += binary.BigEndian.Uint64(e.id[:])
 		} else {
 			hasRules = true
@@ -161,7 +161,7 @@ func (s *State) RulesLast(have []ID, limit int) (revisions []Signed, all bool) {
 	}
 	have = slices.Clone(have)
 	for i := range s.entries {
-		if e := &s.entries[i]; e.Change.Rules != nil {
+		if e := &s.entries[i]; e.Change.rules() != nil {
 			have = append(have, e.id)
 		}
 	}

@@ -9,20 +9,31 @@ import (
 	"example.com/levee/api"
 )
 
-// RuleChanges yields every set of danger rules that has been applied and is not void, in order, with how it came.
+// NewRules returns the change that applies some rules.
+func NewRules(r *Rules) Change {
+	if r.District.None() {
+		return Change{Rules: r}
+	}
+	return Change{DistrictRules: r}
+}
+
+// rules returns those that a change applies, or nil.
+func (c *Change) rules() *Rules { return cmp.Or(c.Rules, c.DistrictRules) }
+
+// RuleChanges yields every set of danger rules that has been applied and is not void, the districts' too, in order, with how it came.
 // Numbers cannot order two whose authors knew nothing of each other, so they go by their ranks.
 func (s *State) RuleChanges() iter.Seq2[api.Action, *Rules] {
 	var changes []*entry
 	for _, e := range s.entries {
-		if e.Change.Rules != nil && s.standing[e.id] != nil {
+		if e.Change.rules() != nil && s.standing[e.id] != nil {
 			changes = append(changes, s.standing[e.id])
 		}
 	}
-	slices.SortStableFunc(changes, func(a, b *entry) int { return cmp.Compare(a.Change.Rules.Rank, b.Change.Rules.Rank) })
+	slices.SortStableFunc(changes, func(a, b *entry) int { return cmp.Compare(a.Change.rules().Rank, b.Change.rules().Rank) })
 	changes = firstTries(changes)
 	return func(yield func(api.Action, *Rules) bool) {
 		for _, e := range changes {
-			if !yield(e.action(), e.Change.Rules) {
+			if !yield(e.action(), e.Change.rules()) {
 				return
 			}
 		}
@@ -40,8 +51,8 @@ func firstTries(changes []*entry) []*entry {
 		}
 		earlier := tried[a.RequestID]
 		tried[a.RequestID] = append(earlier, e)
-		return e.Change.Rules.Once && slices.ContainsFunc(earlier, func(first *entry) bool {
-			return a.Repeats(first.action()) && reflect.DeepEqual(e.Change.Rules.List, first.Change.Rules.List)
+		return e.Change.rules().Once && slices.ContainsFunc(earlier, func(first *entry) bool {
+			return a.Repeats(first.action()) && reflect.DeepEqual(e.Change.rules().List, first.Change.rules().List)
 		})
 	})
 }

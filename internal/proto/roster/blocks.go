@@ -45,13 +45,7 @@ type Block struct {
 func (p *Plan) BlockOf(s int) Block { return p.blockIn(len(p.drawings)-1, s) }
 
 // BlockAt returns the block that held subregion s at a time.
-func (p *Plan) BlockAt(s int, t Time) Block {
-	then := len(p.drawings) - 1
-	for then > 0 && p.drawings[then].from > t {
-		then--
-	}
-	return p.blockIn(then, s)
-}
+func (p *Plan) BlockAt(s int, t Time) Block { return p.blockIn(p.drawingAt(t), s) }
 
 // BlocksAt yields the blocks that held any of a span's subregions at a time, in order.
 func (p *Plan) BlocksAt(sp Span, t Time) iter.Seq[Block] {

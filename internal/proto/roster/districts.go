@@ -32,6 +32,12 @@ type Redrawing struct {
 	Districts api.Districts `json:"districts"`
 }
 
+// NewRedrawing returns one that follows the plan's, and is dated now if it can be.
+func (p *Plan) NewRedrawing(districts api.Districts, now Time) *Redrawing {
+	at := max(now.Stamp(), p.RedrawnAt().Stamp()+1)
+	return &Redrawing{At: TimeOf(at.UTC()), Districts: districts}
+}
+
 // drawing is the districts from one time on.
 type drawing struct {
 	// from is 0 for those that the network began with.
@@ -119,6 +125,18 @@ func (p *Plan) inherit(before *Plan, a Amendment) error {
 
 func (p *Plan) lastDrawing() *drawing { return &p.drawings[len(p.drawings)-1] }
 
+// drawingAt returns the index of the drawing that held at a time.
+func (p *Plan) drawingAt(t Time) int {
+	then := len(p.drawings) - 1
+	for then > 0 && p.drawings[then].from > t {
+		then--
+	}
+	return then
+}
+
+// DistrictAt returns the district that subregion s was in at a time, if any.
+func (p *Plan) DistrictAt(s int, t Time) DistrictID { return p.drawings[p.drawingAt(t)].of(s) }
+
 // RedrawnAt returns the date of the last Redrawing, or 0.
 func (p *Plan) RedrawnAt() Time { return p.lastDrawing().from }
 
@@ -144,6 +162,13 @@ func (p *Plan) DistrictNamed(name string) (DistrictID, error) {
 		return DistrictID{}, err
 	}
 	return p.DistrictOf(d.Subregions[0]), nil
+}
+
+// HadEnded reports whether a district had been made and removed by a time.
+func (p *Plan) HadEnded(d DistrictID, t Time) bool {
+	has := func(drawn drawing) bool { return slices.Contains(drawn.ids, d) }
+	then := p.drawingAt(t)
+	return !has(p.drawings[then]) && slices.ContainsFunc(p.drawings[:then], has)
 }
 
 // HadDistrict reports whether any district has ever had that name, in any case.

@@ -96,7 +96,7 @@ func (s *Simulation) Observe(replica int) (loadgen.Observation, bool) {
 		}
 		episodes = append(episodes, h.control.Episodes()...)
 		o.Actions = append(o.Actions, h.control.Actions()...)
-		o.Rules = h.control.Rules().Rules
+		o.Rules = loadgen.OneList(h.control.Rules(), s.signed.Subregions())
 		o.Nodes = append(o.Nodes, h.control.Nodes(h.time())...)
 	}
 	o.Alarms = s.alarmsOf(replica, episodes)

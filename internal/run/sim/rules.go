@@ -6,10 +6,16 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 )
 
 // ApplyRules has an operator replace the danger rules, at a control process of the first shard.
 func (s *Simulation) ApplyRules(rules []api.Rule) error {
+	return s.ApplyRulesOf(roster.DistrictID{}, rules)
+}
+
+// ApplyRulesOf is ApplyRules for a district's own.
+func (s *Simulation) ApplyRulesOf(district roster.DistrictID, rules []api.Rule) error {
 	book, err := danger.NewBook(s.Plan, rules)
 	if err != nil {
 		return err
@@ -20,7 +26,7 @@ func (s *Simulation) ApplyRules(rules []api.Rule) error {
 	}
 	h.do(func() {
 		err = h.control.Revise(&api.Action{At: s.now.Stamp(), What: api.VerbRules, Subject: "danger rules", By: "operator"},
-			revision.Change{Rules: book.Stored()})
+			revision.NewRules(book.StoredFor(district)))
 	})
 	return err
 }

@@ -62,7 +62,7 @@ func (s *Server) commit(c *call, a *api.Action, change revision.Change) error {
 // have given up on this process, and gone on at another.
 func (s *Server) overtaken(c *call, a api.Action) bool {
 	return slices.ContainsFunc(s.Node.Revisions.State().Actions, func(o api.Action) bool {
-		undone := o.What == api.VerbRules && a.What == api.VerbRules || o.Subject == a.Subject && o.What != a.What
+		undone := sameRules(o, a) || o.Subject == a.Subject && o.What != a.What
 		return undone && a.At.UTC().Sub(o.At.UTC()) <= 2*clock.Tolerance && !slices.Contains(c.revisedBefore.Actions, o)
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 )
 
 // placedPaths are the routes that take subregions, and so take district in its place. A test holds them to api/openapi.yaml.
@@ -51,13 +52,19 @@ func (s *Server) refuseOutside(by *revision.Bearer, subregions ...int) error {
 	if own == nil {
 		return problem(http.StatusForbidden, "your token is limited to district %s, which has been removed: nothing was done", by.District.Name)
 	}
-	outside := slices.DeleteFunc(slices.Clone(subregions), func(n int) bool { return inForce.DistrictOf(n) == by.District })
+	outside := subregionsOutside(inForce, by.District, subregions)
 	if len(outside) == 0 {
 		return nil
 	}
-	slices.Sort(outside)
 	return problem(http.StatusForbidden, "your token is limited to district %s (%s), and this is about %s: nothing was done",
-		by.District.Name, own.Named(nil), api.Subregions(slices.Compact(outside)).Named(nil))
+		by.District.Name, own.Named(nil), outside.Named(nil))
+}
+
+// subregionsOutside returns those that are not in a district, in order and once each.
+func subregionsOutside(inForce *roster.Plan, district roster.DistrictID, subregions []int) api.Subregions {
+	outside := slices.DeleteFunc(slices.Clone(subregions), func(n int) bool { return inForce.DistrictOf(n) == district })
+	slices.Sort(outside)
+	return slices.Compact(outside)
 }
 
 // refuseBeyondDistricts is refuseOutside for something that is in no district.

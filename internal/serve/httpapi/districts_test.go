@@ -70,8 +70,12 @@ func deskAttempts(w *world) map[string]struct {
 		of := func(id int) attempt { return attempt{fmt.Sprintf("/v1/sensors/%d/%s", id, verb), "{}"} }
 		return sorts{[]attempt{of(120), of(deadSensor), of(300)}, map[string]attempt{"West": of(119), "Mid": of(deadSensor)}}
 	}
-	const notes = "/v1/notes"
+	const notes, rules = "/v1/notes", "/v1/rules/apply"
 	return map[string]sorts{
+		rules: {
+			[]attempt{{rules, `{"district": "Mid", "rules": []}`}, {rules, `{"rules": [{"above": 90, "subregions": "2-3"}]}`}},
+			map[string]attempt{"West": {rules, `{"rules": [{"above": 90}]}`}},
+		},
 		"/v1/alarms/{id}/ack": onAlarm("ack"), "/v1/alarms/{id}/clear": onAlarm("clear"),
 		"/v1/sensors/{id}/retire": onSensor("retire"), "/v1/sensors/{id}/enroll": onSensor("enroll"),
 		notes: {
@@ -228,4 +232,54 @@ func TestADistrictCanBeNamedWhereverSubregionsCan(t *testing.T) {
 			t.Errorf("%s: got %s, want %s", query, got, want)
 		}
 	}
+}
+
+func TestEachDistrictKeepsItsOwnRules(t *testing.T) {
+	t.Parallel()
+	w := newDistrictWorld(t)
+	west := w.deskToken("West")
+	apply := func(token, body string, status int) {
+		t.Helper()
+		if reply, text := w.request(http.MethodPost, "/v1/rules/apply", token, body); reply.StatusCode != status {
+			t.Fatalf("%s: %s %s", body, reply.Status, text)
+		}
+	}
+	// The far shard's word counts, since it has only the revisions to go by.
+	require := func(query, want string) {
+		t.Helper()
+		var rules api.Rules
+		_, body := w.requestAt(3, http.MethodGet, "/v1/rules"+query, viewerToken, "")
+		if err := json.Unmarshal([]byte(body), &rules); err != nil {
+			t.Fatal(err)
+		}
+		var got []string
+		for _, r := range rules.Rules {
+			got = append(got, strings.TrimSpace(r.Name+" "+r.Subregions))
+		}
+		for _, d := range rules.Districts {
+			got = append(got, fmt.Sprintf("%s has %s in %s", d.District, d.Rules[0].Name, d.Subregions))
+		}
+		if strings.Join(got, "; ") != want || len(rules.Unwatched) > 0 {
+			t.Errorf("rules%s: got %q and %v unwatched, want %q", query, got, rules.Unwatched, want)
+		}
+	}
+	const first = `{"request_id": "first-try", "rules": [{"name": "wet", "above": 90}]}`
+	apply(west, first, http.StatusOK)
+	apply(operatorToken, `{"district": "mid", "rules": [{"name": "weir", "above": 95, "subregions": "3-4"}]}`, http.StatusOK)
+	apply(operatorToken, `{"district": "mid", "rules": [{"name": "weir", "above": 95, "subregions": "2-4"}]}`, http.StatusBadRequest)
+	apply(operatorToken, `{"rules": [{"name": "all", "above": 99}, {"name": "far", "above": 98, "subregions": "1-7"}]}`, http.StatusOK)
+	apply(west, first, http.StatusOK)
+	require("", "all; far 1-7; Mid has weir in 3-4; West has wet in 0-2")
+
+	w.redrawAt(api.Districts{{Name: "West", Subregions: api.Span(0, 3)}, {Name: "Mid", Subregions: api.Span(4, 7)}}, 0, 1, 2, 3)
+	require("", "all; far 1-7; Mid has weir in 4; West has wet in 0-3")
+	require("?district=Mid", "weir 4; Mid has weir in 4")
+
+	apply(west, `{"rules": []}`, http.StatusOK)
+	apply(west, first, http.StatusConflict)
+	require("?district=West", "all; far 1-3")
+
+	w.eventually("the clock has moved", func() bool { return w.now().Sub(w.servers[0].Plan.InForce().RedrawnAt()) > time.Second })
+	w.redrawAt(nil, 0, 1, 2, 3)
+	require("", "all; far 1-7")
 }

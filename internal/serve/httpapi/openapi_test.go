@@ -123,7 +123,7 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 		api.BriefOverview{}, api.DistrictSummary{}, api.Map{}, api.Location{}, api.Latest{}, api.LatestPart{}, api.LastReading{}, api.Census{}, api.Place{},
 		api.Kept{}, api.KeptList{}, api.EntryCounts{}, api.KeepableAnswer{}, api.Keepable{},
 		api.Control{}, api.Webhook{}, api.WebhookSecret{}, api.Notice{},
-		api.Peak{}, api.Rate{}, api.LocalRate{}, api.Stage{}, api.Stretch{}, api.District{}, api.Rule{}, api.Rules{}, api.Series{}, api.Trend{}, api.Step{},
+		api.Peak{}, api.Rate{}, api.LocalRate{}, api.Stage{}, api.Stretch{}, api.District{}, api.Rule{}, api.Rules{}, api.DistrictRules{}, api.Series{}, api.Trend{}, api.Step{},
 	} {
 		typ := reflect.TypeOf(value)
 		var fields, described []string

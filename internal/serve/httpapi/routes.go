@@ -98,7 +98,7 @@ var routes = []route{
 	{"POST", "/v1/alarms/{id}/ack", desk, true, actOnAlarm(api.VerbAck)},
 	{"POST", "/v1/alarms/{id}/clear", desk, true, actOnAlarm(api.VerbClear)},
 	{"GET", "/v1/rules", viewer, true, (*Server).rules},
-	{"POST", "/v1/rules/apply", operator, true, (*Server).applyRules},
+	{"POST", "/v1/rules/apply", desk, true, (*Server).applyRules},
 	{"GET", "/v1/map", viewer, false, (*Server).drawing},
 	{"GET", "/v1/settings", viewer, false, (*Server).settings},
 	{"GET", "/v1/webhook/secret", operator, false, (*Server).webhookSecret},

@@ -23,6 +23,8 @@ type Change struct {
 
 	Retention time.Duration `yaml:"retention,omitempty"`
 	SealAfter time.Duration `yaml:"seal_after,omitempty"`
+	// Districts replaces them all. They list their subregions by number.
+	Districts []District `yaml:"districts,omitempty"`
 }
 
 // Amendment returns what takes a plan to the numbers wanted, if it is signed now. An added subregion gets so many sensors.
@@ -36,6 +38,10 @@ func (c Change) Amendment(plan *roster.Plan, now roster.Time, sensors int) roste
 	}
 	if c.Replicas != plan.Replicas {
 		a.Replicas = c.Replicas
+	}
+	if c.Districts != nil {
+		layout := Layout{Subregions: plan.Subregions(), Districts: c.Districts}
+		a.Redraw = plan.NewRedrawing(layout.districts(), now)
 	}
 	g := roster.Growth{Subregions: cmp.Or(c.Subregions, plan.Subregions()) - plan.Subregions(), Spares: cmp.Or(c.Spares, plan.Spares) - plan.Spares}
 	if g == (roster.Growth{}) {
