@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/levee/api"
 	"example.com/levee/client"
@@ -83,7 +84,9 @@ func rosterCommand(find func() (client.Config, error), asJSON *bool, what, short
 				if err != nil {
 					return fmt.Errorf("%q is not a sensor's number", arg)
 				}
-				ids = append(ids, id)
+				if !slices.Contains(ids, id) {
+					ids = append(ids, id)
+				}
 			}
 			return nil
 		}),
@@ -96,13 +99,49 @@ func rosterCommand(find func() (client.Config, error), asJSON *bool, what, short
 	return cmd
 }
 
+// ordersAtOnce is how many retirements or enrolments are in flight. Each waits for two disks, and those that wait together share the syncs.
+const ordersAtOnce = 64
+
+// outcome is what became of one sensor's order. It is zero if that was not sent.
+type outcome struct {
+	action *api.Action
+	err    error
+}
+
+// sendOrders sends the first alone, so that a token which is refused is tried only once.
+func sendOrders(cmd *cobra.Command, c *client.Client, ids []int, what string, note api.Note) []outcome {
+	outcomes := make([]outcome, len(ids))
+	outcomes[0].action, outcomes[0].err = actOnSensor(cmd, c, ids[0], what, note)
+	if refusesToken(outcomes[0].err) {
+		return outcomes
+	}
+	var sending errgroup.Group
+	if sending.SetLimit(ordersAtOnce); what == api.VerbRevoke { // each is a revision, which goes to every process
+		sending.SetLimit(1)
+	}
+	for i := 1; i < len(ids); i++ {
+		sending.Go(func() error {
+			if cmd.Context().Err() == nil {
+				outcomes[i].action, outcomes[i].err = actOnSensor(cmd, c, ids[i], what, note)
+			}
+			return nil
+		})
+	}
+	_ = sending.Wait() // each has its own outcome
+	return outcomes
+}
+
 // actOnSensors goes on after a sensor's failure, since the others may be of another subregion or shard.
 func actOnSensors(cmd *cobra.Command, c *client.Client, ids []int, what string, note api.Note, asJSON bool) error {
 	done := []api.Action{}
 	var pending, failures error
 	var left []int
-	for i, id := range ids {
-		action, err := actOnSensor(cmd, c, id, what, note)
+	for i, o := range sendOrders(cmd, c, ids, what, note) {
+		id, action, err := ids[i], o.action, o.err
+		if action == nil && err == nil {
+			failures, left = cmp.Or(failures, cmd.Context().Err()), append(left, id)
+			continue
+		}
 		if err == nil {
 			done = append(done, *action)
 			continue
@@ -117,10 +156,6 @@ func actOnSensors(cmd *cobra.Command, c *client.Client, ids []int, what string, 
 			continue
 		}
 		failures, left = errors.Join(failures, fmt.Errorf("sensor %d: %w", id, err)), append(left, id)
-		if cmd.Context().Err() != nil || refusesToken(err) {
-			left = append(left, ids[i+1:]...)
-			break
-		}
 	}
 	if len(ids) > 1 && left != nil {
 		fmt.Fprintln(cmd.ErrOrStderr(), "Not done, or not confirmed:", strings.Trim(fmt.Sprint(left), "[]"))
