@@ -145,8 +145,12 @@ type Counted struct {
 	Again bool `json:",omitempty"`
 }
 
-// Caveat says in words that the window begins before the network did, or before some of its subregions were added, or is empty.
+// Caveat says in words that the window begins before the network did, or before some of its subregions were added, or
+// that it has yet to begin. Otherwise it is empty.
 func (a *Answer) Caveat() string {
+	if a.Watermark != 0 && a.From > a.Watermark {
+		return "the whole window is later than the watermark, so nothing is known of it yet"
+	}
 	var began []string
 	if a.From+1 < a.Started {
 		began = append(began, "the network began at "+a.Started.String())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -27,7 +28,15 @@ func (n Note) Check() error {
 
 // Action returns the note's entry for the operator log.
 func (n Note) Action(at Time, what, subject string) Action {
-	return Action{At: at, What: what, Subject: subject, By: cmp.Or(n.By, "operator"), Comment: n.Comment, RequestID: n.RequestID}
+	return Action{At: at, What: what, Subject: subject, By: cmp.Or(unlessBlank(n.By), "operator"), Comment: unlessBlank(n.Comment), RequestID: n.RequestID}
+}
+
+// unlessBlank returns a text as it is, or nothing if it is only spaces.
+func unlessBlank(text string) string {
+	if strings.TrimSpace(text) == "" {
+		return ""
+	}
+	return text
 }
 
 // Repeats reports whether two actions are tries of one request.

@@ -72,7 +72,7 @@ type Series struct {
 
 // Caveat says in words that the series begins before some of its subregions were added, or is empty.
 func (s *Series) Caveat() string {
-	var a Answer
+	a := Answer{From: s.From, Watermark: s.Watermark}
 	for _, t := range s.Subregions {
 		a.Subregions = append(a.Subregions, Part{Subregion: t.Subregion, Started: t.Started})
 	}
