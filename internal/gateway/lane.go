@@ -59,7 +59,7 @@ func (c *Core) joinLane(now steady.Time, r *Request, t *Ticket) {
 
 // board adds a caller to a flight that has yet to leave.
 func (f *flight) board(r *Request, t *Ticket) {
-	shared := f.request.Client.Name != r.Client.Name
+	shared := f.request.Client.Name != r.Client.Name || f.request.Client.District != r.Client.District
 	if r.Dated >= f.request.Dated {
 		f.request = r
 	}

@@ -105,7 +105,7 @@ type Question struct {
 // Client says whose share of a shard a question counts against, as an admit.Client does.
 type Client struct {
 	_                      struct{} `cbor:",toarray"`
-	Name                   string
+	Name, District         string
 	Duty, Round, Essential bool
 }
 

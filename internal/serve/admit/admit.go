@@ -50,6 +50,8 @@ type Limits struct {
 // Client is whose share a request counts against.
 type Client struct {
 	Name string
+	// District is the one that it asks from or about, if any. Districts share equally, and then the clients of each.
+	District string
 	// Duty goes before all others, and is never refused on their account.
 	Duty bool
 	// Round is set for a round of a stream that has begun.
@@ -111,7 +113,7 @@ func (g *Gate) Held() int64 {
 // totals counts the requests that wait for a core, and those that have one.
 func (g *Gate) totals() (waiting, busy int) {
 	for i := range g.lanes {
-		waiting, busy = waiting+g.lanes[i].arrivals.Len(), busy+g.lanes[i].busy
+		waiting, busy = waiting+g.lanes[i].queued, busy+g.lanes[i].busy
 	}
 	return waiting, busy
 }

@@ -20,7 +20,7 @@ func mustBeIdle(t *testing.T, g *Gate) {
 	}
 	for i := range g.lanes {
 		l := &g.lanes[i]
-		if l.busy != 0 || l.seats != limits.Seats || l.cost != 0 || len(l.accounts)+len(l.queue)+l.arrivals.Len() > 0 {
+		if l.busy != 0 || l.seats != limits.Seats || l.cost != 0 || len(l.districts)+l.queued > 0 {
 			t.Errorf("left behind: %+v", l)
 		}
 	}

@@ -1,6 +1,7 @@
 // Package admit shares a server's cores and memory between clients: those on
 // duty first, the rounds of streams before queries, and fairly within each of
-// those lanes. No lane can take everything from another.
+// those lanes, first among districts and then among the clients of each.
+// No lane can take everything from another.
 //
 // A request holds a seat from start to end, a core only while it computes,
 // and memory for as long as it keeps an answer. It holds no core while it

@@ -10,7 +10,7 @@ import (
 // fairQueue orders the requests of the clients of one priority, by weighted fair queueing. The
 // next turn goes to the request that would finish first if all clients were served at once. So
 // a cheap query overtakes costly ones, and costly ones finish one after another instead of all
-// holding memory half done.
+// holding memory half done. It does so first among districts, and then among the clients of one.
 type fairQueue struct {
 	// seats are those still free.
 	seats int
@@ -18,23 +18,41 @@ type fairQueue struct {
 	busy int
 	// backlog is how long a request may have been queued before new ones are refused.
 	backlog time.Duration
-	// accounts has the clients with a request in progress, and cost is what those are expected to take.
-	accounts map[string]*account
-	cost     time.Duration
-
-	queue byDue
-	// arrivals has the *Permit of each queued request, oldest first.
-	arrivals list.List
-	// fair is the queue's virtual time: what a client that was always queued would have used
-	// by now. A client that has been idle starts from there, so idling earns no credit.
+	// districts has those with a request in progress, and cost is what all those are expected to take.
+	districts []*district
+	cost      time.Duration
+	// queued counts the requests that wait for a core.
+	queued int
+	// fair is the queue's virtual time: what the district that last had a turn had used
+	// by then. One that has been idle starts from there, so idling earns no credit.
 	fair time.Duration
 
 	owed memoryLine
 }
 
+// district is what the clients of one Client.District have and have used. Those of none count as one.
+type district struct {
+	name string
+	// accounts has the clients with a request in progress, and cost is what those are expected to take.
+	accounts map[string]*account
+	cost     time.Duration
+	seats    int
+	used     time.Duration
+
+	queue byDue
+	// arrivals has the *Permit of each queued request, oldest first.
+	arrivals list.List
+	// fair is the virtual time among its clients.
+	fair time.Duration
+}
+
+// due returns what the district will have used once its next request has had a turn. It must have one queued.
+func (d *district) due() time.Duration { return d.used + d.queue[0].line[0].turnCost() }
+
 // account is what one client has and has used.
 type account struct {
 	Client
+	district *district
 	// requests also counts those that have vacated their seats.
 	seats, requests int
 	bytes           int64
@@ -53,24 +71,36 @@ type account struct {
 // A client with fewer requests than this in progress is never the one to blame.
 const few = 4
 
+// A district takes at most so many times the seats that it leaves free.
+const districtSeats = 7
+
 func newFairQueue(l Limits) fairQueue {
-	return fairQueue{seats: l.Seats, backlog: l.Backlog, accounts: map[string]*account{}, owed: memoryLine{long: l.Bytes, first: make(chan struct{}, 1)}}
+	return fairQueue{seats: l.Seats, backlog: l.Backlog, owed: memoryLine{long: l.Bytes, first: make(chan struct{}, 1)}}
 }
 
 func (l *fairQueue) enter(who Client) (*account, error) {
-	a := l.accounts[who.Name]
+	d := &district{name: who.District}
+	known := slices.IndexFunc(l.districts, func(d *district) bool { return d.name == who.District })
+	if known >= 0 {
+		d = l.districts[known]
+	}
+	a := d.accounts[who.Name]
 	if a == nil {
-		a = &account{Client: who}
+		a = &account{Client: who, district: d}
 	}
 	switch {
 	case a.seats >= l.seats && a.seats >= few:
 		return nil, ErrSeats
-	case a.seats >= l.seats:
+	case a.seats >= l.seats, d.name != "" && d.seats >= districtSeats*l.seats:
 		return nil, ErrBusy
 	}
-	l.accounts[who.Name] = a
+	if known < 0 {
+		l.districts, d.accounts = append(l.districts, d), map[string]*account{}
+	}
+	d.accounts[who.Name] = a
 	a.requests++
 	a.seats++
+	d.seats++
 	l.seats--
 	return a, nil
 }
@@ -80,13 +110,18 @@ func (l *fairQueue) vacate(p *Permit) {
 		p.vacated = true
 		l.seats++
 		p.account.seats--
+		p.account.district.seats--
 	}
 }
 
 func (l *fairQueue) leave(p *Permit) {
 	l.vacate(p)
+	d := p.account.district
 	if p.account.requests--; p.account.requests == 0 {
-		delete(l.accounts, p.account.Name)
+		delete(d.accounts, p.account.Name)
+	}
+	if len(d.accounts) == 0 {
+		l.districts = slices.DeleteFunc(l.districts, func(other *district) bool { return other == d })
 	}
 }
 
@@ -94,17 +129,18 @@ func (l *fairQueue) leave(p *Permit) {
 func (l *fairQueue) charge(p *Permit, cost time.Duration) {
 	l.cost += cost - p.cost
 	p.account.cost += cost - p.cost
+	p.account.district.cost += cost - p.cost
 	p.cost, p.left, p.mostCost = cost, cost, max(p.mostCost, cost)
 }
 
-// checkBacklog lets a request add to a backlog only if its client asks for under half as much as the average one.
+// checkBacklog lets a request add to its district's backlog only if its client asks for under half as much as the average one there.
 func (l *fairQueue) checkBacklog(a *account, cost time.Duration) error {
 	if l.owed.turnsAway(cost) {
 		return ErrBusy
 	}
-	oldest := l.arrivals.Front()
+	oldest := a.district.arrivals.Front()
 	if oldest != nil && time.Since(oldest.Value.(*Permit).since) > l.backlog {
-		average := l.cost / time.Duration(len(l.accounts))
+		average := a.district.cost / time.Duration(len(a.district.accounts))
 		switch {
 		case a.seats > few && (a.cost >= average || a.waited() > l.backlog):
 			return ErrBacklog
@@ -125,56 +161,71 @@ func (a *account) waited() time.Duration {
 	return 0
 }
 
-func (l *fairQueue) waiting() bool { return len(l.queue) > 0 }
+func (l *fairQueue) waiting() bool { return l.queued > 0 }
 
 func (l *fairQueue) push(p *Permit) {
-	a := p.account
-	p.arrival = l.arrivals.PushBack(p)
+	a, d := p.account, p.account.district
+	if len(d.queue) == 0 {
+		d.used = max(d.used, l.fair)
+	}
+	p.arrival = d.arrivals.PushBack(p)
+	l.queued++
 	at := len(a.line)
 	if p.worked {
 		at = 0
 	}
 	a.line = slices.Insert(a.line, at, p)
 	if len(a.line) == 1 {
-		l.schedule(a)
+		d.schedule(a)
 	}
 }
 
-func (l *fairQueue) schedule(a *account) {
+func (d *district) schedule(a *account) {
 	if p := a.line[0]; !p.yielded && p.setAside == 0 { // one that has waited for memory keeps its place too
-		a.used = max(a.used, l.fair)
+		a.used = max(a.used, d.fair)
 	}
 	a.due = a.used + a.line[0].left
-	heap.Push(&l.queue, a)
+	heap.Push(&d.queue, a)
 }
 
-// next takes the request whose turn it is, and charges its client.
+// next takes the request whose turn it is, and charges its client and district.
 func (l *fairQueue) next() *Permit {
-	p := l.queue[0].line[0]
+	var first *district
+	for _, d := range l.districts {
+		if len(d.queue) > 0 && (first == nil || d.due() < first.due()) {
+			first = d
+		}
+	}
+	p := first.queue[0].line[0]
+	l.fair = max(l.fair, first.used)
 	p.account.used += p.turnCost()
+	first.used += p.turnCost()
 	l.remove(p)
 	l.busy++
 	return p
 }
 
 func (l *fairQueue) remove(p *Permit) {
-	a := p.account
-	l.arrivals.Remove(p.arrival)
+	a, d := p.account, p.account.district
+	d.arrivals.Remove(p.arrival)
+	l.queued--
 	p.arrival = nil
 	at := slices.Index(a.line, p)
 	a.line = slices.Delete(a.line, at, at+1)
-	heap.Remove(&l.queue, a.index)
+	heap.Remove(&d.queue, a.index)
 	if len(a.line) > 0 {
-		l.schedule(a)
+		d.schedule(a)
 	}
 }
 
 // settle ends a turn, and replaces its expected cost by what it took.
 func (l *fairQueue) settle(p *Permit, took time.Duration) {
+	d := p.account.district
 	p.account.used += took - p.turnCost()
+	d.used += took - p.turnCost()
 	l.busy--
 	p.left = max(0, p.left-took)
-	l.fair += took / time.Duration(len(l.queue)+1)
+	d.fair += took / time.Duration(len(d.queue)+1)
 }
 
 // byDue is a heap.Interface.

@@ -45,8 +45,15 @@ type throttle struct {
 	// asked counts the queries since the last sample, and demand is its moving average.
 	asked  int
 	demand float64
-	line   []waiter
-	inLine map[string]int
+	// lines has one for each district with a query that waits. They take turns.
+	lines []*line
+}
+
+// line is the queries of one Client.District that wait, in order.
+type line struct {
+	district string
+	waiters  []waiter
+	byClient map[string]int
 }
 
 type waiter struct {
@@ -59,9 +66,9 @@ func (s *Shedder) Admit(who Client) (<-chan struct{}, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if who.Duty {
-		return s.lanes[who.lane()].admit(who.Name, dutyWait)
+		return s.lanes[who.lane()].admit(who, dutyWait)
 	}
-	return s.lanes[who.lane()].admit(who.Name, restWait)
+	return s.lanes[who.lane()].admit(who, restWait)
 }
 
 // AdmitStream refuses a new stream while those of its rank that stand are short of rounds.
@@ -102,27 +109,45 @@ func (s *Shedder) Shedding() bool {
 	return slices.ContainsFunc(s.lanes[:], func(t throttle) bool { return t.limit > 0 })
 }
 
-func (t *throttle) admit(client string, mostWait int) (<-chan struct{}, error) {
+func (t *throttle) admit(who Client, mostWait int) (<-chan struct{}, error) {
 	t.asked++
-	// A client may take no more of the line than it leaves free.
-	switch own, free := t.inLine[client], mostWait*int(t.limit+1)-len(t.line); {
-	case t.limit == 0:
+	if t.limit == 0 {
 		return nil, nil
-	case t.left > 0:
+	}
+	if t.left > 0 {
 		t.left--
 		return nil, nil
+	}
+	lines := t.lines
+	at := slices.IndexFunc(lines, func(l *line) bool { return l.district == who.District })
+	if at < 0 {
+		at, lines = len(lines), append(lines, &line{district: who.District, byClient: map[string]int{}})
+	}
+	// Each district has an equal share of the room. A client may take no more of that than it leaves free.
+	l, room := lines[at], max(1, mostWait*int(t.limit+1)/len(lines))
+	switch own, free := l.byClient[who.Name], room-len(l.waiters); {
 	case own >= free && own >= few:
 		return nil, ErrBacklog
 	case own >= free:
 		return nil, ErrShort
 	}
-	if len(t.line) == 0 {
-		t.inLine = map[string]int{}
-	}
 	turn := make(chan struct{})
-	t.line = append(t.line, waiter{client, turn})
-	t.inLine[client]++
+	t.lines, l.waiters = lines, append(l.waiters, waiter{who.Name, turn})
+	l.byClient[who.Name]++
 	return turn, nil
+}
+
+// letOneBegin takes the first query of the district whose turn it is.
+func (t *throttle) letOneBegin() {
+	l := t.lines[0]
+	w := l.waiters[0]
+	if l.byClient[w.client]--; l.byClient[w.client] == 0 {
+		delete(l.byClient, w.client)
+	}
+	close(w.turn)
+	if t.lines, l.waiters = t.lines[1:], l.waiters[1:]; len(l.waiters) > 0 {
+		t.lines = append(t.lines, l)
+	}
 }
 
 // step halves the limit, or raises it slowly, since what has piled up during a shortage takes a while to clear.
@@ -138,12 +163,8 @@ func (t *throttle) step(lower bool) {
 	case t.limit < 2*needed:
 		t.limit += 0.25 + t.limit/40
 	}
-	for t.left = int(t.limit); t.left > 0 && len(t.line) > 0; t.left, t.line = t.left-1, t.line[1:] {
-		w := t.line[0]
-		if t.inLine[w.client]--; t.inLine[w.client] == 0 {
-			delete(t.inLine, w.client)
-		}
-		close(w.turn)
+	for t.left = int(t.limit); t.left > 0 && len(t.lines) > 0; t.left-- {
+		t.letOneBegin()
 		t.calm = 0
 	}
 }

@@ -37,15 +37,46 @@ func DefaultLimits() admit.Limits {
 func (c *call) clientOf(path string) admit.Client {
 	if strings.HasPrefix(path, shardPrefix) {
 		params := c.URL.Query()
-		return admit.Client{Name: path + " " + params.Get("client"), Duty: params.Get("duty") == "true", Round: params.Has("round"), Essential: params.Has("essential")}
+		return admit.Client{Name: path + " " + params.Get("client"), District: params.Get("from"), Duty: params.Get("duty") == "true", Round: params.Has("round"), Essential: params.Has("essential")}
 	}
 	host, _, _ := net.SplitHostPort(c.RemoteAddr)
-	return admit.Client{Name: host + " " + cmp.Or(c.name, c.role.String()) + " " + path + " " + c.UserAgent(), Duty: c.duty}
+	return admit.Client{Name: host + " " + cmp.Or(c.name, c.role.String()) + " " + path + " " + c.UserAgent(), District: c.chargedDistrict(), Duty: c.duty}
+}
+
+// chargedDistrict returns the district of the token. A crowd shares one token for the whole network,
+// so that has the district of the first subregion that the URL names, if any.
+func (c *call) chargedDistrict() string {
+	if !c.district.None() || c.server == nil {
+		return c.district.Name
+	}
+	inForce := c.server.Plan.InForce()
+	if len(inForce.Districts) == 0 {
+		return ""
+	}
+	for pair := range strings.SplitSeq(c.URL.RawQuery, "&") {
+		if key, escaped, _ := strings.Cut(pair, "="); key == "subregions" || key == "district" {
+			text, _ := url.QueryUnescape(escaped) // the route refuses a bad one
+			first, _, _ := strings.Cut(text, ",")
+			if !api.IsStretchName(first) {
+				first, _, _ = strings.Cut(first, "-")
+			}
+			if n, err := strconv.Atoi(first); err == nil {
+				return inForce.DistrictOf(n).Name
+			}
+			if named, _ := inForce.Names().Parse(first); len(named) > 0 {
+				return inForce.DistrictOf(named[0]).Name
+			}
+		}
+	}
+	return ""
 }
 
 // onBehalfOf returns the parameters by which another shard knows a call's client.
 func onBehalfOf(who admit.Client) string {
 	params := url.Values{"client": {shortName(who)}, "duty": {strconv.FormatBool(who.Duty)}}
+	if who.District != "" {
+		params.Set("from", who.District)
+	}
 	if who.Round {
 		params.Set("round", "true")
 	}

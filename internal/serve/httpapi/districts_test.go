@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -282,4 +283,21 @@ func TestEachDistrictKeepsItsOwnRules(t *testing.T) {
 	w.eventually("the clock has moved", func() bool { return w.now().Sub(w.servers[0].Plan.InForce().RedrawnAt()) > time.Second })
 	w.redrawAt(nil, 0, 1, 2, 3)
 	require("", "all; far 1-7")
+}
+
+func TestARequestIsChargedToTheDistrictOfItsTokenOrElseOfItsPlace(t *testing.T) {
+	t.Parallel()
+	w := newDistrictWorld(t)
+	for query, want := range map[string]string{
+		"kind=pressure&subregions=3-7": "Mid", "subregions=2%2C5": "West", "district=mid": "Mid", "subregions=Pump+house": "Mid",
+		"subregions=7": "", "subregions=99": "", "subregions=%zz": "", "last=1m": "",
+	} {
+		c := &call{server: w.servers[0], Request: &http.Request{URL: &url.URL{RawQuery: query}}}
+		if got := c.clientOf("/v1/readings").District; got != want {
+			t.Errorf("%s is charged to %q, and not %q", query, got, want)
+		}
+		if c.district.Name = "Own"; c.clientOf("/v1/readings").District != "Own" {
+			t.Errorf("%s is not charged to its token's district", query)
+		}
+	}
 }

@@ -23,7 +23,7 @@ func (s *Server) joiner(c *call, cost time.Duration) *join.Joiner {
 
 // asker returns the call's client as a shard is told of it.
 func (c *call) asker() message.Client {
-	return message.Client{Name: shortName(c.client), Duty: c.client.Duty, Round: c.client.Round, Essential: c.client.Essential}
+	return message.Client{Name: shortName(c.client), District: c.client.District, Duty: c.client.Duty, Round: c.client.Round, Essential: c.client.Essential}
 }
 
 // front is a join.Front for one call.

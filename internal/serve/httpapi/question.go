@@ -43,7 +43,7 @@ type shardEnd struct{ *Server }
 // Answer implements frames.Shard.
 func (s shardEnd) Answer(ctx context.Context, q *message.Question, reply func(message.Head, []byte)) *api.Problem {
 	began := time.Now()
-	c := errand(ctx, admit.Client{Name: shardPrefix + q.Kind + " " + q.Client.Name, Duty: q.Client.Duty, Round: q.Client.Round, Essential: q.Client.Essential})
+	c := errand(ctx, admit.Client{Name: shardPrefix + q.Kind + " " + q.Client.Name, District: q.Client.District, Duty: q.Client.Duty, Round: q.Client.Round, Essential: q.Client.Essential})
 	c.URL, c.admitted, c.arrived = &url.URL{Path: shardPrefix + q.Kind}, false, began
 	err := s.answerQuestion(c, q, reply)
 	if refusal, refused := errors.AsType[*admit.Refusal](err); refused {

@@ -1,0 +1,63 @@
+package admit
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// The clock here is synctest's, so the waits are exact.
+func TestOneDistrictsCrowdDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(limits)
+		ctx, stop := context.WithCancel(t.Context())
+		var crowd sync.WaitGroup
+		for n := range 2 * limits.Seats {
+			crowd.Go(func() {
+				for ctx.Err() == nil {
+					if serve(ctx, g, Client{Name: fmt.Sprint("viewer ", n), District: "Wet"}, 3*time.Millisecond) != nil {
+						time.Sleep(50 * time.Millisecond)
+					}
+				}
+			})
+		}
+		for n := range 50 {
+			time.Sleep(20 * time.Millisecond)
+			// It costs more than any of the crowd's, so it would be refused with them.
+			began := time.Now()
+			if err := serve(ctx, g, Client{Name: fmt.Sprint("viewer ", n), District: "Dry"}, 10*time.Millisecond); err != nil || time.Since(began) > 25*time.Millisecond {
+				t.Errorf("the other district waited %v: %v", time.Since(began), err)
+			}
+		}
+		stop()
+		crowd.Wait()
+		mustBeIdle(t, g)
+	})
+}
+
+func TestOneDistrictsCrowdDoesNotFillTheLineOfAProcessThatSheds(t *testing.T) {
+	var s Shedder
+	for range 20 {
+		s.Observe(time.Second)
+	}
+	refused := 0
+	for n := range 100 {
+		if _, err := s.Admit(Client{Name: fmt.Sprint("viewer ", n), District: "Wet"}); err != nil {
+			refused++
+		}
+	}
+	turn, err := s.Admit(Client{Name: "viewer", District: "Dry"})
+	if err != nil || refused == 0 {
+		t.Fatalf("with %d of the crowd refused: %v", refused, err)
+	}
+	s.Observe(time.Second)
+	s.Observe(time.Second)
+	select {
+	case <-turn:
+	default:
+		t.Error("the other district waits behind the whole crowd")
+	}
+}
