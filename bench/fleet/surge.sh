@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # One machine's part in the scenario surge on many machines. It takes machine.sh's settings, and HOSTS, the hosts file.
-# Each machine that runs sensors plays the staff of its own subregions. CENTER names a machine outside the hosts
+# Each machine that runs sensors plays the staff and the viewers of its own subregions. CENTER names a machine outside the hosts
 # file, which plays the national center and measures the floors.
 #
 #   surge.sh play      run the share and the loads, until the surge has ended
@@ -23,7 +23,7 @@ zone() {
 	echo "$(((place - 1) * width))-$((place * width - 1))"
 }
 
-load() { "$steps" load "$1" $begin --for $((end - begin))s --seed "$RANDOM" "${@:2}" >"$results/$1.load" 2>"$WORK/$1.log"; }
+load() { "$steps" load "$1" $begin --for $((end - begin))s --seed "$RANDOM" --only "$1" "${@:2}" >"$results/$1.load" 2>"$WORK/$1.log"; }
 
 play() {
 	mkdir -p "$results"
@@ -31,13 +31,16 @@ play() {
 		"$steps" publish
 		# shellcheck disable=SC2046
 		"$steps" floor $height $((end - height))s $(hosts_with storage) >"$results/floors" 2>&1 &
-		load center --set staff.dry_rate=0 --set staff.flooded_rate=0 --set staff.flooded_streams=0 --set census=0
+		load center
 		wait $!
 		return
 	fi
 	"$steps" up
 	if span=$(zone); then
-		load staff --subregions "$span" --set center.lists=0 --set center.consoles=0 --set center.wide_streams=1 --set center.wide_answer_every=0s
+		# The crowd takes only the cores that the field and the staff leave.
+		(renice 19 "$BASHPID" >/dev/null && load viewers --subregions "$span") &
+		load staff --subregions "$span"
+		wait $!
 	fi
 }
 

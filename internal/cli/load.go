@@ -20,6 +20,8 @@ import (
 	"example.com/levee/internal/world/scenario"
 )
 
+var askers = map[string]loadgen.Asker{"staff": loadgen.Staff, "viewers": loadgen.Viewers, "center": loadgen.Center}
+
 func loadCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "load",
@@ -42,12 +44,20 @@ directory's load folder. Ctrl-C ends it early and keeps the recording.`,
 	seed := flags.Uint64("seed", 1, "the seed of the queries")
 	rate := flags.Float64("rate", 0, "queries a second (default: the scenario's)")
 	set := flags.StringArray("set", nil, "override one of the scenario's queries settings, as `KEY=VALUE`; repeatable")
+	only := flags.StringSlice("only", nil, "play only these `askers`, and leave the rest to other loads: staff, viewers or center")
 	flags.Var(&subregions, "subregions", "keep the queries to one run of subregions, such as 40-59 or a stretch")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		o := loadgen.Options{Seed: *seed, For: *length, Dir: cmd.Flag("dir").Value.String()}
 		if o.For <= 0 {
 			return usagef("--for must be positive")
+		}
+		for _, name := range *only {
+			asker, known := askers[name]
+			if !known {
+				return usagef("--only %s: use staff, viewers or center", name)
+			}
+			o.Askers = append(o.Askers, asker)
 		}
 		o.Scope, err = subregions.scopeIn(o.Dir)
 		if err != nil {

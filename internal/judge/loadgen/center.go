@@ -51,9 +51,6 @@ type PlannedCall struct {
 // hasCenter reports whether the national center is this load's to play. Of loads that share the levee, that is the first.
 func (g *Generator) hasCenter() bool { return g.scope.First == 0 }
 
-// isCenterAlone reports whether this load plays the national center, and leaves the staff to other loads.
-func (g *Generator) isCenterAlone() bool { return g.mix.Center.Lists > 0 && g.staffRate() == 0 }
-
 func everythingAlarming(window time.Duration) Query {
 	return Query{Class: Everywhere, Asker: Center, Query: api.Query{Kind: "pressure", Above: new(AlarmLimit), Last: window}}
 }

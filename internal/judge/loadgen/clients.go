@@ -35,7 +35,7 @@ type clients struct {
 
 func newClients(o Options) (*clients, error) {
 	tokens := map[Asker]string{Staff: o.Config.Token, Center: o.Config.Token}
-	if slices.ContainsFunc(o.Mix.Crowds, func(c scenario.Crowd) bool { return c.Viewers }) {
+	if o.Mix.HasViewers() && o.plays(Viewers) {
 		if tokens[Viewers] = o.ViewerToken; o.ViewerToken == "" {
 			return nil, errors.New("a crowd of viewers needs the viewer_token of the directory's cluster.json")
 		}
@@ -66,10 +66,15 @@ func (c *clients) newPool(config client.Config, token string, size int) (p pool,
 // openDesks gives the staff of each district in the scope a token for that district, and the national center one of its own.
 // All are on duty. It does nothing unless the load has such staff, and a token that can make others.
 func (c *clients) openDesks(ctx context.Context, o Options, status *api.Status) error {
+	if !o.plays(Staff) && !o.plays(Center) {
+		return nil
+	}
 	if o.Mix.Staff == (scenario.Staff{}) || len(status.Districts) == 0 || status.Role != api.RoleOperator || status.TokenDistrict != "" {
 		return nil
 	}
-	desks := slices.DeleteFunc(slices.Clone(status.Districts), func(d api.District) bool { return !slices.ContainsFunc(d.Subregions, o.Scope.Contains) })
+	desks := slices.DeleteFunc(slices.Clone(status.Districts), func(d api.District) bool {
+		return !o.plays(Staff) || !slices.ContainsFunc(d.Subregions, o.Scope.Contains)
+	})
 	desks = append(desks, api.District{}) // the center
 	secrets, run := make([]string, len(desks)), rand.Text()[:8]
 	var adding errgroup.Group

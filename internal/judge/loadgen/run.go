@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,8 @@ type Options struct {
 	Mix         scenario.Mix
 	Seed        uint64
 	For         time.Duration
+	// Askers are those whom this load plays. With none, it plays them all.
+	Askers []Asker
 	// Roll, if set, is called once the time is up.
 	Roll *Roll
 	// Scope, if set, keeps the queries to these subregions.
@@ -48,6 +51,10 @@ type Options struct {
 	EachStreamed func(*Streamed)
 	// EachCall is the same for the national center's calls.
 	EachCall func(*Call)
+}
+
+func (o *Options) plays(asker Asker) bool {
+	return len(o.Askers) == 0 || slices.Contains(o.Askers, asker)
 }
 
 type runner struct {
@@ -111,7 +118,7 @@ func Run(ctx context.Context, o Options) error {
 	sent := make(chan struct{})
 	group.Go(func() error {
 		defer close(observations)
-		if generator.isCenterAlone() { // the loads of the staff read each process's lists
+		if !o.plays(Staff) {
 			return nil
 		}
 		return r.observe(ctx, sent, observations)
@@ -120,14 +127,16 @@ func Run(ctx context.Context, o Options) error {
 	events := make(chan arrival, 1024)
 	group.Go(func() error { return r.record("-streams"+ExchangesSuffix, events) })
 	streaming, endStreams := context.WithCancel(ctx)
-	streams := generator.Streams()
+	streams := slices.DeleteFunc(generator.Streams(), func(s Stream) bool { return !o.plays(s.Query.Asker) })
 	group.Go(func() error {
 		defer close(events)
 		r.hold(streaming, streams, events)
 		return nil
 	})
 	var calling sync.WaitGroup
-	calling.Go(func() { r.call(ctx, generator.Calls(), exchanges) })
+	if o.plays(Center) {
+		calling.Go(func() { r.call(ctx, generator.Calls(), exchanges) })
+	}
 	r.send(ctx, generator, exchanges)
 	calling.Wait()
 	endStreams()
@@ -150,6 +159,9 @@ func (r *runner) send(ctx context.Context, generator *Generator, out chan<- arri
 	generator.Dated(roster.TimeOf(start))
 	for n := 0; ; n++ {
 		planned := generator.Next()
+		if planned.After < r.For && !r.plays(planned.Query.Asker) {
+			continue
+		}
 		due := start.Add(min(planned.After, r.For))
 		if !sleepUntil(ctx, due) || planned.After >= r.For {
 			return

@@ -54,7 +54,7 @@ type Streamed struct {
 func (g *Generator) Streams() (streams []Stream) {
 	if g.mix.Watch > 0 || g.mix.Center.WideStreams > 0 {
 		watch := g.watch()
-		if g.mix.Center.WideStreams > 0 {
+		if g.mix.Center.WideStreams > 0 && g.watched == nil { // the stream of a part of the levee is its staff's
 			watch.Asker = Center
 		}
 		streams = append(streams, Stream{Name: "watch", Query: watch, Recorded: true})

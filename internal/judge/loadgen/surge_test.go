@@ -125,4 +125,12 @@ func TestOnlyTheCrowdUsesTheViewersToken(t *testing.T) {
 	if err := Run(t.Context(), o); err != nil || calls == 0 || sent[Viewers] == 0 || tokens["viewers"] != sent[Viewers] || tokens["staff"] != sent[Staff] {
 		t.Errorf("%v: sent %v and %d calls, with tokens %v", err, sent, calls, tokens)
 	}
+
+	// A load of the viewers alone sends the same queries of theirs, and nothing else.
+	want := sent[Viewers]
+	clear(sent)
+	o.Askers, calls = []Asker{Viewers}, 0
+	if err := Run(t.Context(), o); err != nil || calls > 0 || len(sent) != 1 || sent[Viewers] != want {
+		t.Errorf("%v: the viewers alone sent %v and %d calls, and %d beside the others", err, sent, calls, want)
+	}
 }

@@ -117,7 +117,7 @@ func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since 
 	info := c.Info()
 	during, stop := context.WithCancel(ctx)
 	var beside sync.WaitGroup
-	var meterErr, operatorErr error
+	var meterErr, operatorErr, crowdErr error
 	beside.Go(func() { meterErr = r.measure(during, o.Dir, config, since) })
 	if o.Acknowledge {
 		beside.Go(func() { operatorErr = acknowledge(during, config) })
@@ -135,6 +135,10 @@ func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since 
 		load.Roll = loadgen.NewRoll(c.Plan().Subregions(), c.Present(), o.Scenario.Lasts)
 		beside.Go(func() { r.memory = weigh(during, c, o.Dir) })
 	}
+	if load.Mix.HasViewers() {
+		load.Askers = []loadgen.Asker{loadgen.Staff, loadgen.Center}
+		beside.Go(func() { crowdErr = playViewers(ctx, &load) })
+	}
 	err = loadgen.Run(ctx, load)
 	r.Seconds = max(0, time.Since(since).Seconds())
 	stop()
@@ -145,7 +149,7 @@ func (r *Report) load(ctx context.Context, c *cluster.Cluster, o Options, since 
 	if r.setRadio(radio); radioErr != nil {
 		o.Notify(fmt.Sprint("no radio figures: ", radioErr))
 	}
-	return errors.Join(err, meterErr, operatorErr)
+	return errors.Join(err, meterErr, operatorErr, crowdErr)
 }
 
 func radioFigures(ctx context.Context, c *cluster.Cluster) (*radiohost.Figures, error) {

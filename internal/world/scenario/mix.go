@@ -106,6 +106,11 @@ func (m *Mix) StaffRate(dry, flooded int) float64 {
 	return cmp.Or(m.Rate, (m.Staff.DryRate*float64(dry)+m.Staff.FloodedRate*float64(flooded))/StandardShard)
 }
 
+// HasViewers reports whether any of the crowds is of viewers.
+func (m *Mix) HasViewers() bool {
+	return slices.ContainsFunc(m.Crowds, func(c Crowd) bool { return c.Viewers })
+}
+
 // HighestRate returns the queries a second about a levee of so many subregions, with all the crowds at once.
 func (m *Mix) HighestRate(subregions int) float64 {
 	times := 1.0
