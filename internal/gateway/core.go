@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
 
@@ -23,6 +24,12 @@ type Options struct {
 	Replicas func(shard int) []int
 	// Deadline is how long a control process waits for a storage node.
 	Deadline time.Duration
+}
+
+// InOrder returns a shard's processes for Options.Replicas: the replica at a site first, and the standby last.
+func InOrder(plan *roster.Plan, shard, site int) []int {
+	all, first := plan.ProcessesOf(shard), site%plan.Replicas
+	return slices.Concat(all[first:plan.Replicas], all[:first], all[plan.Replicas:])
 }
 
 // Core is the state machine. It is not safe for concurrent use. Its host reads Due after each call, and calls Tick once that time has come.

@@ -99,8 +99,9 @@ func (c *Core) callsFor(now steady.Time, l *leg, next *replica) bool {
 	case last.head != nil, next.pulse.Load == message.Overloaded:
 		return false // asking twice would only add to the load that makes replies late
 	}
-	// By now the first has had time to wait out a dead storage node, and the second still has.
-	return now.Sub(l.flight.sentAt) >= max(c.Deadline, c.patienceOf(l)-2*c.Deadline)+deadlineSlack
+	// By now the first has had time to wait out a dead storage node, and to do its share of the work for which the patience allows.
+	work := max(0, l.flight.request.Patience-silentAfterDeadlines*c.Deadline) / time.Duration(len(l.flight.legs))
+	return now.Sub(l.flight.sentAt) >= c.Deadline+deadlineSlack+last.replica.delay+storageTrips*l.roundTrip()+work
 }
 
 func (c *Core) patienceOf(l *leg) time.Duration {
@@ -142,7 +143,8 @@ func (c *Core) ask(now steady.Time, l *leg, r *replica) {
 	r.open++
 	c.watch(now, r, watchBusyEvery)
 	request := l.flight.request
-	c.Links.Send(r.index, &message.Down{Question: &message.Question{Number: a.number, Kind: request.Kind, Body: l.body, Client: request.Client}})
+	question := &message.Question{Number: a.number, Kind: request.Kind, Body: l.body, Client: request.Client, Waited: now.Sub(l.flight.sentAt)}
+	c.Links.Send(r.index, &message.Down{Question: question})
 }
 
 // forget ends an attempt at this end.

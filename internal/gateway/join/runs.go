@@ -11,7 +11,7 @@ import (
 )
 
 // Recent rows travel as the ledger gives them, and go into the list from which the answer is written. None is made a
-// Reading on the way. Their text would be eight times as long, and dearer to send than to write: see journal/fan-out.md.
+// Reading on the way. Their text would be eight times as long, and the shard would have to write it: see journal/fan-out.md.
 //
 // A run is its subregion (4 bytes), its number of rows (4) and its first row's time (8). Each row is then its time since that
 // (4), its sensor (4), its value (2) and its position (1). A run of no rows ends them.

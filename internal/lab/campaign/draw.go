@@ -81,6 +81,7 @@ func (d *dice) drawAll() (err error) {
 	d.unevenLayout()
 	d.deepWater()
 	d.manyReplicas()
+	d.addGateways()
 	if d.Deployment.Standby != nil {
 		d.Deployment.Replicas = max(2, d.Deployment.Replicas)
 	}
@@ -117,6 +118,7 @@ func (d *dice) drawAll() (err error) {
 	d.slowBoot()
 	d.localWater()
 	d.poorSites()
+	d.gatewayFaults()
 	return nil
 }
 

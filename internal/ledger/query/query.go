@@ -66,6 +66,16 @@ func (q *Query) EndAt(to roster.Time) {
 	q.From, q.To = q.From+to-q.To, to
 }
 
+// Delay notes that the query has waited for so long since its sender read its clock.
+func (q *Query) Delay(by time.Duration) {
+	if q.Sent != 0 {
+		q.Sent = q.Sent.Add(by)
+	}
+	if q.Unchecked != 0 {
+		q.Unchecked = q.Unchecked.Add(by)
+	}
+}
+
 // LongestJourney is how long a query may take until another shard takes it up.
 const LongestJourney = time.Second
 

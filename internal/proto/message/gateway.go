@@ -100,6 +100,8 @@ type Question struct {
 	Kind   string
 	Body   []byte
 	Client Client
+	// Waited is how long ago the body was made. A shard allows for that when it checks the gateway's clock by a time in the body.
+	Waited time.Duration
 }
 
 // Client says whose share of a shard a question counts against, as an admit.Client does.

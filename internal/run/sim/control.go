@@ -2,6 +2,7 @@ package sim
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"example.com/levee/internal/ledger/query"
@@ -11,17 +12,19 @@ import (
 	"example.com/levee/internal/shard/budget"
 	"example.com/levee/internal/shard/clock"
 	"example.com/levee/internal/shard/control"
+	"example.com/levee/internal/shard/outlet"
 )
 
 // controlHost runs a control node on the process's own clock. It is the
 // message.Node that the process drives in true time.
 type controlHost struct {
-	*process
+	front
 	control *control.Node
 	// going is its clock, as the daemon has it.
 	going func() roster.Time
-	// waiting is the queries that it has been given and has not answered.
-	waiting  []*request
+	judge *outlet.Judge
+	// trunks are the links that fronts have opened to it.
+	trunks   []*trunk
 	tickedAt roster.Time
 }
 
@@ -49,6 +52,8 @@ func (h *controlHost) open() (_ message.Node, err error) {
 	if h.control, err = control.Open(h.time(), options); err != nil {
 		return nil, err
 	}
+	h.judge = outlet.NewJudge(h.control)
+	h.openCore()
 	h.control.Listen(func(news []query.News) {
 		if h.sim.options.News != nil {
 			h.sim.options.News(news)
@@ -77,11 +82,19 @@ func (h *controlHost) owns(subregions []int) bool {
 }
 
 func (h *controlHost) close() {
-	for _, r := range h.waiting {
-		h.sim.after(0, func() { r.sendAgain(h) })
+	h.closeCore()
+	for _, t := range h.trunks {
+		if !h.unplugged {
+			h.sim.at(max(t.upAt, h.sim.now), t.breakUp)
+		}
 	}
 	turn{h}.Give()
-	h.control, h.waiting = nil, nil
+	h.control, h.trunks = nil, nil
+}
+
+// forgetTrunk is for one whose front has hung up.
+func (h *controlHost) forgetTrunk(t *trunk) {
+	h.trunks = slices.DeleteFunc(h.trunks, func(other *trunk) bool { return other == t })
 }
 
 // serving reports whether a client that tried the process would stay with it.

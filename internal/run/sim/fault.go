@@ -17,7 +17,7 @@ import (
 // targets returns the processes that a fault strikes, in the order in which they start.
 func (s *Simulation) targets(who scenario.Target) (struck []*process) {
 	if who.Role == scenario.Cluster {
-		return slices.Concat(s.processes[message.Radio], s.processes[message.Storage], s.processes[message.Control], s.processes[message.Sensors])
+		return slices.Concat(s.processes[message.Radio], s.processes[message.Storage], s.processes[message.Control], s.processes[message.Gateway], s.processes[message.Sensors])
 	}
 	if who.Role != scenario.Site {
 		return s.processes[who.Role][who.Index:][:1]

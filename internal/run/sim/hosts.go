@@ -44,10 +44,16 @@ func (s *Simulation) placeProcesses() {
 		h.host, s.storage = h, append(s.storage, h)
 	}
 	for c := range s.Plan.Controls() {
-		h := &controlHost{process: add(message.Control, s.Plan.Owned(c))}
+		h := new(controlHost)
+		h.front = front{process: add(message.Control, s.Plan.Owned(c)), own: h}
 		h.site, h.between = s.Plan.Rank(c), s.line(s.scenario.Deployment.Sites.Between.SharedBy(s.Plan.Shards()))
 		h.budget = s.scenario.CPU.Control
 		h.host, s.controls = h, append(s.controls, h)
+	}
+	for g := range s.Plan.Gateways {
+		h := &gatewayHost{front{process: add(message.Gateway, roster.Span{First: 0, Last: -1})}} // so no fault of its own excuses an answer
+		h.site, h.between = g%s.Plan.Replicas, s.line(s.scenario.Deployment.Sites.Between.SharedBy(s.Plan.Gateways))
+		h.host, s.gateways = h, append(s.gateways, h)
 	}
 }
 

@@ -154,7 +154,7 @@ func (s *Simulation) transit() time.Duration {
 }
 
 func (p *process) cutFrom(to *process) bool {
-	peers := p.addr.Role == message.Control && to.addr.Role == message.Control
+	peers := p.isAtSite() && to.isAtSite()
 	cut := func(t fault.Troubles, d scenario.Direction) bool { return t.Cut(d) && (!peers || !t.SparesPeers()) }
 	return cut(p.faults.Troubles(), scenario.Outbound) || cut(to.faults.Troubles(), scenario.Inbound)
 }

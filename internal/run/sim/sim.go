@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/judge/check"
 	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/ledger/query"
@@ -135,9 +136,15 @@ type Simulation struct {
 	sensors   []*sensorsHost
 	storage   []*storageHost
 	controls  []*controlHost
+	gateways  []*gatewayHost
 	// waking has the standbys that hold a turn.
 	waking  []*controlHost
 	streams []*streamClient
+	// trunkRandom is for the links of the fan-out, so that a query about another shard changes no other draw.
+	trunkRandom *rand.Rand
+	places      join.Places
+	// plains is for Options.Labelled: see notePlain.
+	plains map[string]*api.Answer
 	// turn spreads queries over the replicas.
 	turn int
 	// actionCounts counts the operator's actions on each subject.
@@ -166,7 +173,8 @@ func begin(ctx context.Context, sc *scenario.Scenario, o Options) (*Simulation, 
 	}
 	s := &Simulation{
 		Plan: plan, signed: plan.Origin(), scenario: sc, options: o, now: Start.Add(o.Age), actionCounts: map[actionSubject]int{}, alarmLists: map[int]alarmList{},
-		random: rand.New(rand.NewPCG(sc.Seed, uint64(chance.From(sc.Seed, "simulation")))),
+		random:      rand.New(rand.NewPCG(sc.Seed, uint64(chance.From(sc.Seed, "simulation")))),
+		trunkRandom: rand.New(rand.NewPCG(sc.Seed, uint64(chance.From(sc.Seed, "fan-out")))), plains: map[string]*api.Answer{},
 		// The keys follow from the seed because tags steer the run: a report's ID is their hash.
 		authority: keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))}.Cached(),
 	}
@@ -217,8 +225,14 @@ func begin(ctx context.Context, sc *scenario.Scenario, o Options) (*Simulation, 
 	return s, nil
 }
 
-// Close frees the storage engines, which a scenario has only if it corrupts a store.
+// Close ends the queries that are under way, and frees the storage engines, which a scenario has only if it corrupts a store.
 func (s *Simulation) Close() {
+	for _, h := range s.controls {
+		h.closeCore()
+	}
+	for _, h := range s.gateways {
+		h.closeCore()
+	}
 	for _, p := range s.targets(scenario.Target{Role: scenario.Cluster}) {
 		if p.engine != nil {
 			p.engine.close()

@@ -24,7 +24,7 @@ type hop struct {
 // hopsTo appends the lines that lie between two processes.
 func (p *process) hopsTo(to *process, hops []hop) []hop {
 	var between *backhaul.Line
-	if p.addr.Role == message.Control && to.addr.Role == message.Control {
+	if p.isAtSite() && to.isAtSite() {
 		if p.site == to.site {
 			return hops
 		}
@@ -50,10 +50,16 @@ func (p *process) streamTo(to *process, m *message.Message) (delay time.Duration
 	return delay, true
 }
 
-// retune puts the process behind its site's poor link, or takes that away.
-func (h *controlHost) retune() {
-	if link := h.faults.Troubles().SiteLink(h.sim.Plan); h.backhaul == nil || h.backhaul.Link != link {
-		h.backhaul = h.sim.line(link)
+func (p *process) isAtSite() bool {
+	return p.addr.Role == message.Control || p.addr.Role == message.Gateway
+}
+
+func (h *controlHost) retune() { h.takeSiteLink() }
+
+// takeSiteLink puts the process behind its site's poor link, or takes that away.
+func (p *process) takeSiteLink() {
+	if link := p.faults.Troubles().SiteLink(p.sim.Plan); p.backhaul == nil || p.backhaul.Link != link {
+		p.backhaul = p.sim.line(link)
 	}
 }
 

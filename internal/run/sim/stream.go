@@ -69,7 +69,7 @@ func (st *streamClient) tick() {
 		}
 	})
 	x.round = round
-	x.begin(c.entry)
+	x.sendTo(c.entry)
 }
 
 func (st *streamClient) connect() {

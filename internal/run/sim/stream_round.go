@@ -1,10 +1,11 @@
 package sim
 
 import (
+	"time"
+
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/ledger/sheet"
-	"example.com/levee/internal/shard/control"
 )
 
 // streamRound is what a stream's round has beyond an ordinary query.
@@ -17,19 +18,17 @@ type streamRound struct {
 	plain *api.Answer
 }
 
-// read returns a shard's answer, as that would send it.
-func (r *request) read(pending *control.PendingQuery) *api.Answer {
-	a, round := pending.Answer(), r.exchange.round
-	if round == nil {
-		return a
+// notePlain keeps for a while the plain answer that goes with a shard's reply to a round, if there is one.
+func (s *Simulation) notePlain(reply []byte, plain *api.Answer) {
+	if plain != nil {
+		key := string(reply)
+		s.plains[key] = plain
+		s.after(time.Minute, func() {
+			if s.plains[key] == plain {
+				delete(s.plains, key)
+			}
+		})
 	}
-	a.Sheets = sheet.Abridge(a.Sheets, sheet.MarksOf(round.held))
-	if r.exchange.sim.options.Labelled != nil {
-		plain := r.query()
-		plain.Sheets = false
-		r.plain = pending.For(plain).Answer()
-	}
-	return a
 }
 
 // concludeRound puts back the sheets that the shards have left out, if the exchange is a round.
@@ -41,13 +40,17 @@ func (x *exchange) concludeRound() {
 	if x.Answer.Sheets, err = sheet.Restore(x.Answer.Sheets, x.round.held); err != nil {
 		x.sim.fail(err)
 	}
-	if x.sim.options.Labelled != nil {
-		x.round.plain = x.whole.EmptyAnswer()
-		for _, r := range x.requests {
-			r.Merge(x.round.plain, r.plain, "")
-		}
-		query.Conclude(x.sim.Plan, x.Query.Query, x.round.plain)
+	if x.sim.options.Labelled == nil {
+		return
 	}
+	if x.result != nil {
+		a := x.Answer
+		x.round.plain = (&query.Query{From: query.Instant(a.From), To: query.Instant(a.To), Watermark: query.Instant(a.Watermark), Started: x.whole.Started}).EmptyAnswer()
+		for i, share := range query.Split(x.entry.plan, x.whole.Subregions) {
+			share.Merge(x.round.plain, x.sim.plains[string(x.result.Replies[i].Body)], "")
+		}
+	}
+	query.Conclude(x.sim.Plan, x.Query.Query, x.round.plain)
 }
 
 // listRows gives a round's answer its rows as an ordinary one has them, so that the checker can read it.

@@ -33,6 +33,7 @@ func answerShare(s *Server, c *call, body []byte) ([]byte, error) {
 	if err := codec.DecodeOwn(body, &q); err != nil {
 		return nil, badRequest(err)
 	}
+	q.Delay(c.waited)
 	if err := s.checkShare(&q.Query, c.clockTrouble == nil); err != nil {
 		return nil, err
 	}

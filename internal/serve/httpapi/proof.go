@@ -31,6 +31,7 @@ type provenSplit struct {
 }
 
 var shardProof = shardCall[query.Query, provenSplit]{"proof", func(s *Server, c *call, q query.Query) (provenSplit, error) {
+	q.Delay(c.waited)
 	if err := s.checkOwned(&q); err != nil {
 		return provenSplit{}, err
 	}

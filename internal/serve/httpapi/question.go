@@ -44,7 +44,8 @@ type shardEnd struct{ *Server }
 func (s shardEnd) Answer(ctx context.Context, q *message.Question, reply func(message.Head, []byte)) *api.Problem {
 	began := time.Now()
 	c := errand(ctx, admit.Client{Name: shardPrefix + q.Kind + " " + q.Client.Name, District: q.Client.District, Duty: q.Client.Duty, Round: q.Client.Round, Essential: q.Client.Essential})
-	c.URL, c.admitted, c.arrived = &url.URL{Path: shardPrefix + q.Kind}, false, began
+	c.URL, c.admitted = &url.URL{Path: shardPrefix + q.Kind}, false
+	c.arrived, c.waited = began, q.Waited
 	err := s.answerQuestion(c, q, reply)
 	if refusal, refused := errors.AsType[*admit.Refusal](err); refused {
 		s.refusals.last.Store(&began)

@@ -46,6 +46,8 @@ type call struct {
 	// date is the present as the clock was judged, for a route that reads the ledger. A later reading may have leapt.
 	date    roster.Time
 	arrived time.Time
+	// waited is that of a question.
+	waited time.Duration
 	// clockTrouble is set if the call is served though the clock cannot be relied on, and is the refusal that others get.
 	clockTrouble error
 	// dateUnconfirmed is set if a change has been dated by the servers' word alone.

@@ -94,6 +94,7 @@ func answerTrends(s *Server, c *call, body []byte) ([]byte, error) {
 	if err := codec.DecodeOwn(body, &q); err != nil {
 		return nil, badRequest(err)
 	}
+	q.Delay(c.waited)
 	trends, err := s.ownTrends(c, q)
 	if err != nil && !errors.Is(err, join.ErrHasty) {
 		return nil, err

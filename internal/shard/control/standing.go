@@ -39,6 +39,12 @@ func (ps *peers) sharedStrain() time.Duration {
 	return shared
 }
 
+// outpaced reports whether the process has lately been short of CPU, and a replica far less so. That one may have read further in the logs.
+func (ps *peers) outpaced() bool {
+	return ps.me.strain > ps.probes.deadline.Length/2 &&
+		slices.ContainsFunc(ps.all, func(p *peer) bool { return ps.isReplica(p) && 2*p.strain < ps.me.strain })
+}
+
 func (ps *peers) isReplica(p *peer) bool { return p.owned == ps.me.owned }
 
 // heardWithin returns the replicas that have been heard within so long.

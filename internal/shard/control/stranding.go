@@ -33,7 +33,7 @@ type stranding struct {
 	// faltering is set for a Lapse after that. It is read without the lock.
 	falteredAt steady.Time
 	faltering  atomic.Bool
-	// hamperedAt is when the process was last stranded, faltering, limping or without most of its nodes.
+	// hamperedAt is when the process was last stranded, faltering, limping, outpaced or without most of its nodes.
 	hamperedAt steady.Time
 }
 
@@ -72,7 +72,7 @@ func (st *stranding) mute() bool {
 func (st *stranding) review() {
 	now := st.clock.Steady()
 	st.faltering.Store(st.falteredAt != 0 && now.Sub(st.falteredAt) < steady.Lapse)
-	if st.stranded.Load() || st.faltering.Load() || st.peers.limping.Load() || st.peers.probes.isolated.Load() {
+	if st.stranded.Load() || st.faltering.Load() || st.peers.limping.Load() || st.peers.probes.isolated.Load() || st.peers.outpaced() {
 		st.hamperedAt = now
 	}
 	speaks := func(p *peer) bool { return st.peers.isReplica(p) && now.Sub(p.heardAt) < silentAfter }

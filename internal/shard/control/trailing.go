@@ -18,7 +18,7 @@ func (n *Node) UnreadHistory() map[int]availability.Span {
 	return unread
 }
 
-// JustBack reports whether the process has started, or been paused, cut off or behind a poor link, within the last minute.
+// JustBack reports whether the process has started, or been paused, starved, cut off or behind a poor link, within the last minute.
 func (n *Node) JustBack() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
