@@ -301,13 +301,23 @@ paths:
       summary: The network's settings and the state of its storage nodes
       parameters:
         - {$ref: "#/components/parameters/subregions"}
-        - {name: by, in: query, description: "Asks for the short form, which sums the nodes up by district. It lists no stretches, and only the nodes and control processes that need attention: at most 100 nodes.", schema: {type: string, enum: [district]}}
         - {name: only, in: query, description: "`nodes` leaves `stretches` and `districts` empty. `own` does too, and asks no other process.", schema: {type: string, enum: [nodes, own]}}
+        - {name: by, in: query, description: "Asks for the short form, which sums the nodes up by district. Its `stretches` and `districts` are empty, and it lists only the nodes and control processes that need attention: at most 100 nodes.", schema: {type: string, enum: [district]}}
         - {$ref: "#/components/parameters/district"}
       responses:
         "200":
           description: The status.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/servers:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    get:
+      operationId: servers
+      summary: Where the control processes, standbys and gateways are
+      responses:
+        "200":
+          description: Their base URLs.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Servers"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alarms:
     parameters: [{$ref: "#/components/parameters/era"}]
@@ -1297,7 +1307,9 @@ components:
       required: [control, version, disk_free_bytes, disk_size_bytes, damaged_stores, role, now, watermark, start, clock, subregions, sensors, period_seconds, length, width, limits, stretches, districts, nodes, controls]
       properties:
         edition: {type: integer, description: "That of the settings. The stretches, districts and map change only when it does."}
-        control: {type: integer}
+        control: {type: integer, description: "The control process that answered, or -1 if a gateway did."}
+        gateway: {type: integer, description: "The gateway that answered, if one did."}
+        gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}, description: Absent if a control process has answered about its own shard and those beside it.}
         version: &version {type: string, description: "That of the process's levee binary. This and the next three are empty or 0 until it has been heard."}
         disk_free_bytes: &diskFree {type: integer, description: Space left for its store.}
         disk_size_bytes: &diskSize {type: integer, description: Size of the file system that holds its store.}
@@ -1329,6 +1341,24 @@ components:
         webhook: {$ref: "#/components/schemas/Webhook"}
         by_district: {type: array, items: {$ref: "#/components/schemas/DistrictStatus"}, description: Only in the short form.}
         control_states: {type: object, additionalProperties: {type: integer}, description: "Only in the short form: the control processes, counted by state."}
+    Gateway:
+      type: object
+      required: [gateway, url, state]
+      properties:
+        gateway: {type: integer}
+        url: {type: string}
+        state: {type: string, enum: [up, not-ready, down, unknown]}
+        reason: {type: string}
+    Servers:
+      description: Any of them takes any request. One about a shard, or two side by side, is served soonest by the first of those, and a wider read by a gateway.
+      type: object
+      required: [control, shard_size, replicas, standbys, gateways]
+      properties:
+        control: {type: array, items: {type: string}, description: "`replicas` for each shard in turn."}
+        shard_size: {type: integer, description: The subregions of a shard.}
+        replicas: {type: integer}
+        standbys: {type: array, items: {type: string}, description: "By shard, if there are any."}
+        gateways: {type: array, items: {type: string}, description: By number.}
     DistrictStatus:
       type: object
       required: [district, subregions, nodes]

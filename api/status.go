@@ -2,8 +2,9 @@ package api
 
 // Status is the network's settings and the state of its storage nodes.
 type Status struct {
-	// Control is the index of the control process that answered.
-	Control int `json:"control"`
+	// Control is the index of the control process that answered. If a gateway did, it is -1, and Gateway has that one's number.
+	Control int  `json:"control"`
+	Gateway *int `json:"gateway,omitempty"`
 	// Vitals are that process's own.
 	Vitals
 	// Linkless says that most of its storage nodes have no link to that process itself. It may still answer through a replica.
@@ -42,10 +43,12 @@ type Status struct {
 	Nodes []Node `json:"nodes"`
 	// Controls has the control processes of those subregions' shards, and of the shards beside the one that answered.
 	Controls []Control `json:"controls"`
+	// Gateways has them all, unless a control process has answered about its own shard and those beside it.
+	Gateways []Gateway `json:"gateways,omitempty"`
 	// Webhook is nil if there is none.
 	Webhook *Webhook `json:"webhook,omitempty"`
 
-	// ByDistrict and ControlStates are set in the short form. That has no Stretches, and only the Nodes and Controls that need attention.
+	// ByDistrict and ControlStates are set in the short form. That has no Stretches or Districts, and only the Nodes and Controls that need attention.
 	ByDistrict    []DistrictStatus     `json:"by_district,omitempty"`
 	ControlStates map[ControlState]int `json:"control_states,omitempty"`
 }

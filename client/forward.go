@@ -23,8 +23,7 @@ var errHung = errors.New("it answers nothing")
 // The body of a change goes to one server at most, so the change is never carried out twice.
 func (c *Client) Forward(r *http.Request, body []byte, change bool) (*http.Response, error) {
 	var failures []error
-	servers := c.order(nil)
-	for i, s := range servers {
+	for _, s := range c.order(nil) {
 		if s.silent() {
 			c.check(s)
 			failures = append(failures, fmt.Errorf("%s: %w", s.base, errHung))
@@ -36,7 +35,7 @@ func (c *Client) Forward(r *http.Request, body []byte, change bool) (*http.Respo
 			return nil, err
 		}
 		acted := change && sent.taken.Load()
-		if err == nil && (resp.StatusCode != http.StatusServiceUnavailable || acted || i == len(servers)-1) {
+		if err == nil && (resp.StatusCode != http.StatusServiceUnavailable || acted) {
 			return resp, nil
 		}
 		s.shun()

@@ -1,7 +1,10 @@
 package client
 
 import (
+	"context"
 	"slices"
+
+	"example.com/levee/api"
 )
 
 // noShard is the shard of a gateway.
@@ -47,4 +50,9 @@ func (c *Client) standbyIfAwake(f *fleet, shard int) []*server {
 		return nil
 	}
 	return f.standbys[shard : shard+1]
+}
+
+// Servers returns where the network's control processes, standbys and gateways are.
+func (c *Client) Servers(ctx context.Context) (*api.Servers, error) {
+	return get[api.Servers](ctx, c, "/v1/servers", nil, nil)
 }

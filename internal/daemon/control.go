@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"net/http"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -16,7 +15,6 @@ import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
-	"example.com/levee/internal/serve/console"
 	"example.com/levee/internal/serve/httpapi"
 	"example.com/levee/internal/shard/budget"
 	"example.com/levee/internal/shard/clock"
@@ -135,7 +133,7 @@ func (d *Control) API(o httpapi.Options) (*httpapi.Server, error) {
 	o.Plan, o.Index, o.Log = d.process.Plan, d.process.Index, d.process.Log
 	o.Node, o.Authority, o.MakeWay = d.node, d.authority, d.makeWay
 	o.Wake, o.Released, o.Overload, o.Lags, o.Now = d.followUp, d.countReleased, d.lag.overload, d.lag.samples, d.now
-	o.Console = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { console.Handler(o.ControlURLs()...).ServeHTTP(w, r) })
+	o.Console = consoleOf(o)
 	return httpapi.New(o)
 }
 

@@ -26,7 +26,8 @@ type Sources struct {
 
 // Tracker gives the positions of one feed's labels.
 type Tracker struct {
-	Plan    *roster.Plan
+	Plan *roster.Plan
+	// Control is negative at a gateway, which has no shard of its own.
 	Control int
 	// caughtUp has, for each subregion, the time of its source at the latest round in which that had read all its logs.
 	caughtUp map[int]api.Time
@@ -38,7 +39,10 @@ func (t *Tracker) Confirm(from Sources, a *api.Answer) Position {
 		t.caughtUp = map[int]api.Time{}
 	}
 	p := Position{By: t.Control, At: from.common()}
-	own, shard := t.Plan.Serves(t.Control), -1
+	own, shard := -1, -1
+	if t.Control >= 0 {
+		own = t.Plan.Serves(t.Control)
+	}
 	var source Position
 	for _, part := range a.Subregions {
 		s := part.Subregion

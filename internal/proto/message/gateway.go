@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 )
 
 // A gateway and a control process exchange these on a link of their own, which the gateway opens. They go one way
@@ -89,6 +91,9 @@ type Pulse struct {
 	Backlog time.Duration
 	// RoundTrip is its longest to a storage node.
 	RoundTrip time.Duration
+	// Clock is its clock, or 0 unless that is known to be right. Revisions is the digest of its revisions.
+	Clock     roster.Time
+	Revisions revision.ID
 }
 
 // Question asks one shard for something. The link and the gateway's core carry any kind alike.

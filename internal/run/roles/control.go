@@ -24,11 +24,7 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 	}
 	d, err := daemon.OpenControl(ctx, daemon.ControlOptions{
 		Process: forDaemon(p), Authority: *p.Keys.Authority, Sharing: p.Launch.Sharing,
-		Turns: &wakingTurns{dir: p.Path, log: p.Log},
-		Now: func() roster.Time {
-			now := daemon.Now()
-			return now.Add(p.Troubles().ClockOffset(now))
-		},
+		Turns: &wakingTurns{dir: p.Path, log: p.Log}, Now: wallClock(p),
 		Copying: func(from message.Addr, size int64) {
 			p.RefuseClients()
 			p.Announce()
@@ -45,14 +41,25 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 		return err
 	}
 	d.Start(ctx)
-	renew := func(id transport.Identity) error {
+	return p.Serve(ctx, cluster.Hooks{Snapshot: d.Snapshot, Renew: renewer(api), AwaitReady: d.AwaitReady}, serve)
+}
+
+// wallClock returns the process's, subject to its faults.
+func wallClock(p *cluster.Process) func() roster.Time {
+	return func() roster.Time {
+		now := daemon.Now()
+		return now.Add(p.Troubles().ClockOffset(now))
+	}
+}
+
+func renewer(api *httpapi.Server) func(transport.Identity) error {
+	return func(id transport.Identity) error {
 		certificate, err := id.KeyPair()
 		if err == nil {
 			api.RenewCertificate(certificate)
 		}
 		return err
 	}
-	return p.Serve(ctx, cluster.Hooks{Snapshot: d.Snapshot, Renew: renew, AwaitReady: d.AwaitReady}, serve)
 }
 
 // keyPair returns nil for no identity.
@@ -63,29 +70,34 @@ func keyPair(id *transport.Identity) (*tls.Certificate, error) {
 	return id.KeyPair()
 }
 
-func openAPI(p *cluster.Process, d *daemon.Control, radios radiohost.Client) (_ *httpapi.Server, serve func(context.Context) error, err error) {
+// apiOptions returns those that control processes and gateways have alike, and the certificate that clients are shown.
+func apiOptions(p *cluster.Process) (_ httpapi.Options, shown *tls.Certificate, err error) {
 	given, givenErr := keyPair(p.Launch.API)
 	own, ownErr := keyPair(cmp.Or(p.Launch.OwnAPI, p.Keys.API))
-	if err := errors.Join(givenErr, ownErr); err != nil {
+	return httpapi.Options{
+		Controls: p.Controls(), Relocate: p.Controls, Gateways: p.Gateways, Token: p.Keys.Access.Token, ViewerToken: p.Keys.Access.ViewerToken,
+		Identity: &p.Keys.Identity, OwnCertificate: own, SharedCertificate: p.Launch.OwnAPI != nil, CertificateUnread: p.Launch.APIUnread, CA: p.Launch.CA,
+	}, cmp.Or(given, own), errors.Join(givenErr, ownErr)
+}
+
+func openAPI(p *cluster.Process, d *daemon.Control, radios radiohost.Client) (_ *httpapi.Server, serve func(context.Context) error, err error) {
+	o, shown, err := apiOptions(p)
+	if err != nil {
 		return nil, nil, err
 	}
-	s, err := d.API(httpapi.Options{
-		Controls: p.Controls(), Relocate: p.Controls, Token: p.Keys.Access.Token, ViewerToken: p.Keys.Access.ViewerToken,
-		Identity: &p.Keys.Identity, OwnCertificate: own, SharedCertificate: p.Launch.OwnAPI != nil, CertificateUnread: p.Launch.APIUnread,
-		CA: p.Launch.CA, Webhook: p.Launch.Webhook, WebhookOrder: p.Launch.WebhookOrder, Muted: p.Launch.Muted,
-		CopyStore: func() (string, error) {
-			dir := p.BackupDir(p.Self)
-			if err := os.RemoveAll(dir); err != nil { // the last one may not have been deleted
-				return "", err
-			}
-			return dir, d.Snapshot(dir)
-		},
-		Detour:   p.BehindSiteLink,
-		RadioMap: func(ctx context.Context, subregion int) (any, error) { return radios.Map(ctx, subregion) },
-	})
+	o.Webhook, o.WebhookOrder, o.Muted, o.Detour = p.Launch.Webhook, p.Launch.WebhookOrder, p.Launch.Muted, p.BehindSiteLink
+	o.RadioMap = func(ctx context.Context, subregion int) (any, error) { return radios.Map(ctx, subregion) }
+	o.CopyStore = func() (string, error) {
+		dir := p.BackupDir(p.Self)
+		if err := os.RemoveAll(dir); err != nil { // the last one may not have been deleted
+			return "", err
+		}
+		return dir, d.Snapshot(dir)
+	}
+	s, err := d.API(o)
 	if err != nil {
 		return nil, nil, err
 	}
 	listener, err := p.APIListener()
-	return s, func(ctx context.Context) error { return s.Serve(ctx, listener, cmp.Or(given, own)) }, err
+	return s, func(ctx context.Context) error { return s.Serve(ctx, listener, shown) }, err
 }

@@ -21,6 +21,8 @@ func Run(ctx context.Context, p *cluster.Process) error {
 		return runStorage(ctx, p)
 	case message.Control:
 		return runControl(ctx, p)
+	case message.Gateway:
+		return runGateway(ctx, p)
 	case message.Radio:
 		return runRadio(ctx, p)
 	case message.Sensors:

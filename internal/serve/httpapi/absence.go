@@ -40,6 +40,9 @@ func (s *Server) checkAfterAbsence(c *call, r route) error {
 	if c.role == operator && s.isPeer(c) {
 		return nil
 	}
+	if s.isGateway() {
+		return s.checkAtGateway(c)
+	}
 	if !s.Node.Ready() && !s.Node.ToldRevisions() {
 		return s.notReady()
 	}

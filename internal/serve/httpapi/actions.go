@@ -166,7 +166,7 @@ func (c *call) newAction(taken roster.Time, note api.Note, what, subject string)
 }
 
 func (s *Server) logAction(c *call, a api.Action) {
-	s.Log.Info("operator action", "what", a.What, "subject", a.Subject, "by", a.By, "from", c.RemoteAddr, "comment", a.Comment)
+	s.Log.Info("operator action", "what", a.What, "subject", a.Subject, "by", a.By, "from", c.host(), "comment", a.Comment)
 }
 
 func (s *Server) confirm(c *call, a api.Action) error {

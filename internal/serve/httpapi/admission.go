@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"net"
 	"net/http"
 	"net/url"
 	"runtime"
@@ -39,8 +38,7 @@ func (c *call) clientOf(path string) admit.Client {
 		params := c.URL.Query()
 		return admit.Client{Name: path + " " + params.Get("client"), District: params.Get("from"), Duty: params.Get("duty") == "true", Round: params.Has("round"), Essential: params.Has("essential")}
 	}
-	host, _, _ := net.SplitHostPort(c.RemoteAddr)
-	return admit.Client{Name: host + " " + cmp.Or(c.name, c.role.String()) + " " + path + " " + c.UserAgent(), District: c.chargedDistrict(), Duty: c.duty}
+	return admit.Client{Name: c.host() + " " + cmp.Or(c.name, c.role.String()) + " " + path + " " + c.UserAgent(), District: c.chargedDistrict(), Duty: c.duty}
 }
 
 // chargedDistrict returns the district of the token. A crowd shares one token for the whole network,

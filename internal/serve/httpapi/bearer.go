@@ -90,7 +90,7 @@ func (c *call) unauthorized() error {
 
 // checkAgain refuses a call whose token has been revoked or rotated, or has expired, since its headers arrived.
 func (s *Server) checkAgain(c *call) error {
-	if state := s.Node.Revisions.State(); state != c.revisedBefore && s.bearerOf(state, tokenOf(c.Request)).role < c.role || s.hasPassed(c.expires) {
+	if state := s.Revisions.State(); state != c.revisedBefore && s.bearerOf(state, tokenOf(c.Request)).role < c.role || s.hasPassed(c.expires) {
 		return c.unauthorized()
 	}
 	return nil
@@ -122,7 +122,7 @@ func (s *Server) stillAllowed(c *call) func() bool {
 	token, expires := tokenOf(c.Request), c.expires
 	var checked *revision.State
 	return func() bool {
-		state := s.Node.Revisions.State()
+		state := s.Revisions.State()
 		if state != checked && s.bearerOf(state, token).role == anyone || s.hasPassed(expires) {
 			return false
 		}
@@ -145,14 +145,16 @@ type peerTokens struct {
 // maxOpened is far more than honest processes need.
 const maxOpened = 4096
 
-// peerTokenEpoch rises whenever a control process is rekeyed, since whoever captured that
+// peerTokenEpoch rises whenever a control process or a gateway is rekeyed, since whoever captured that
 // process has seen the others' tokens.
-func peerTokenEpoch(state *revision.State) int { return state.Epoch(string(message.Control)) }
+func peerTokenEpoch(state *revision.State) int {
+	return state.Epoch(string(message.Control)) + state.Epoch(string(message.Gateway)) - int(state.Era) // each counts the era
+}
 
 func (p *peerTokens) good(plan *roster.Plan, state *revision.State, token string) bool {
 	permit, found := p.open(token)
-	return found && permit.Who.Role == message.Control && !removed(state.Plan(plan), permit.Who.Index) &&
-		permit.Generation >= state.Generation(permit.Who.Process()) && permit.Epoch >= peerTokenEpoch(state)
+	member := permit.Who.Role == message.Gateway || permit.Who.Role == message.Control && !removed(state.Plan(plan), permit.Who.Index)
+	return found && member && permit.Generation >= state.Generation(permit.Who.Process()) && permit.Epoch >= peerTokenEpoch(state)
 }
 
 // removed is false for a number that the plan has never had. That process has been added, and brings the news.

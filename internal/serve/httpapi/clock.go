@@ -58,7 +58,7 @@ func (s *Server) checkRefusal(c *call, refusal error) error {
 	window, err := api.ParseWindow(c.URL.Query())
 	toPresent := err == nil && window.From != 0 && (window.To == 0 || window.To >= c.date.Stamp())
 	_, early := errors.AsType[earlyRefusal](refusal)
-	if !toPresent || !early || c.clockTrouble != nil || s.awaitAwake(c.Context()) && !s.setSince(c.date, c.arrived) {
+	if s.isGateway() || !toPresent || !early || c.clockTrouble != nil || s.awaitAwake(c.Context()) && !s.setSince(c.date, c.arrived) {
 		return refusal
 	}
 	return problem(http.StatusServiceUnavailable, "no other server vouches for the clock of control %d, so ask another. By that clock: %s", s.Index, asProblem(refusal).Detail)
@@ -77,7 +77,7 @@ func (s *Server) awaitAwake(ctx context.Context) (awake bool) {
 
 // checkClockAfterSleep has a process that has slept ask the time, once. Its clock may have stopped with it, which shows no jump.
 func (s *Server) checkClockAfterSleep(ctx context.Context) error {
-	if s.stalls == nil {
+	if s.stalls == nil || s.isGateway() {
 		return nil
 	}
 	sleeps := s.stalls.slept(time.Now())
@@ -95,9 +95,12 @@ func (s *Server) checkClockAfterSleep(ctx context.Context) error {
 // gives the storage nodes a deadline to say so.
 func (s *Server) checkedNow() (roster.Time, error) { return s.checkedWithin(s.verdictPatience()) }
 
-func (s *Server) verdictPatience() time.Duration { return s.Plan.Deadline + s.Node.RoundTrip() }
+func (s *Server) verdictPatience() time.Duration { return s.Plan.Deadline + s.own.RoundTrip() }
 
 func (s *Server) checkedWithin(patience time.Duration) (roster.Time, error) {
+	if s.isGateway() {
+		return s.Now(), s.unreadyGateway()
+	}
 	const poll = 5 * time.Millisecond
 	for waited := time.Duration(0); ; waited += poll {
 		now := s.Now()

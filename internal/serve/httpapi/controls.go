@@ -173,19 +173,28 @@ func (w *controlStates) watches(index int) bool {
 // controlStates returns the state of this control process, and of those that it always watches.
 func (s *Server) controlStates() []api.Control {
 	states := s.peers.states.all()
+	if s.isGateway() {
+		return s.described(states)
+	}
 	states[s.Index] = api.Control{Control: s.Index, State: api.ControlUp, Troubles: s.ownVitals().Troubles}
 	if p := asProblem(s.unready()); p != nil {
 		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, p.Detail
 	} else if severed := s.outdoneIn(func(int) bool { return true }); len(severed) > 0 { // the last that runs is up
 		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, fmt.Sprintf("control %d cannot reach shard %d", s.Index, severed[0])
 	}
+	for i := range states {
+		if refusal := s.Node.OtherRelease(message.ControlAddr(i)); refusal != "" {
+			states[i].State, states[i].Reason = api.ControlIsDown, refusal
+		}
+	}
+	return s.described(states)
+}
+
+// described keeps the states of the processes that this one always watches, and adds their shards and addresses.
+func (s *Server) described(states []api.Control) []api.Control {
 	states = slices.DeleteFunc(states, func(c api.Control) bool { return !s.Plan.HasControl(c.Control) || !s.peers.alwaysWatches(c.Control) })
 	for i := range states {
-		c := &states[i]
-		c.Shard, c.URL = s.Plan.Serves(c.Control), s.peers.addressOf(c.Control)
-		if refusal := s.Node.OtherRelease(message.ControlAddr(c.Control)); refusal != "" {
-			c.State, c.Reason = api.ControlIsDown, refusal
-		}
+		states[i].Shard, states[i].URL = s.Plan.Serves(states[i].Control), s.peers.addressOf(states[i].Control)
 	}
 	return states
 }

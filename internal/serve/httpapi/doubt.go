@@ -15,6 +15,8 @@ import (
 // labelledPaths are the paths whose replies are marked by what they say: see markDegraded.
 var labelledPaths = []string{"/v1/readings", "/v1/readings/stream", "/v1/overview", "/v1/series", "/v1/latest", "/v1/proof"}
 
+func (r *route) labelled() bool { return slices.Contains(labelledPaths, r.path) }
+
 // shardLists are the calls between shards that another replica may answer better.
 var shardLists = []string{"nodes", "sensors", "maintenance", "records", "news", "evidence", "judged"}
 
@@ -29,7 +31,7 @@ func (c *call) markDoubtful(why api.Doubts) {
 // markIfBehind marks any reply without a label that comes from a process which is cut off or limping, waits for its disk, may have just woken, or may have lost revisions.
 func (s *Server) markIfBehind(c *call, r route) {
 	name, betweenShards := strings.CutPrefix(r.path, shardPrefix)
-	public := r.method == http.MethodGet && strings.HasPrefix(r.path, "/v1/") && !slices.Contains(labelledPaths, r.path) || r.path == consoleStatusPath
+	public := r.method == http.MethodGet && strings.HasPrefix(r.path, "/v1/") && !r.labelled() || r.path == consoleStatusPath
 	if (public || betweenShards && !slices.Contains(shardOrders, name)) && s.Node.Limping() {
 		c.markDoubtful(0)
 	}
@@ -73,6 +75,9 @@ func (s *Server) solitude() (doubts api.Doubts) {
 
 // streamDoubts says of a degraded label what the status and the header say of a degraded answer.
 func (s *Server) streamDoubts(a *api.Answer) api.Doubts {
+	if s.isGateway() {
+		return api.Severed
+	}
 	doubts := s.solitude() | s.severance(a)
 	if doubts&api.Stranded != 0 {
 		doubts |= api.CutOff
@@ -85,7 +90,7 @@ func (s *Server) mayLack(c *call, unreachable []int) []int {
 	if len(unreachable) == 0 {
 		return nil
 	}
-	if slices.ContainsFunc(unreachable, s.Plan.Owned(s.Index).Contains) {
+	if slices.ContainsFunc(unreachable, s.owned().Contains) {
 		c.markDoubtful(api.MayLackRecords)
 	}
 	return unreachable
@@ -93,12 +98,15 @@ func (s *Server) mayLack(c *call, unreachable []int) []int {
 
 // knowsTokens reads the clock first, since that is how a process finds that it has been paused.
 func (s *Server) knowsTokens() bool {
+	if s.isGateway() {
+		return s.absences.heard.Load() >= s.absent() && s.view.reachesShard.Load()
+	}
 	s.Node.Clock(s.Now())
 	return s.knowsRevisions() && len(s.presentDoubts()) == 0
 }
 
 func (s *Server) knowsRevisions() bool {
-	return s.Node.KnowsRevisions() && len(s.unheardSinceLoss()) == 0
+	return !s.isGateway() && s.Node.KnowsRevisions() && len(s.unheardSinceLoss()) == 0
 }
 
 // refuseUnheardOf refuses for now a token that the process may have yet to learn of, or returns nil.
@@ -106,15 +114,15 @@ func (s *Server) knowsRevisions() bool {
 func (s *Server) refuseUnheardOf(c *call) error {
 	token := tokenOf(c.Request)
 	hash := revision.HashOf(token)
-	ended := hash == revision.HashOf(s.Token) || hash == revision.HashOf(s.ViewerToken) || s.Node.Revisions.State().HasIssued(hash)
+	ended := hash == revision.HashOf(s.Token) || hash == revision.HashOf(s.ViewerToken) || s.Revisions.State().HasIssued(hash)
 	if _, peer := s.peerTokens.open(token); token == "" || ended || peer || s.knowsTokens() {
 		return nil
 	}
 	if s.askingAboutToken.TryLock() {
 		defer s.askingAboutToken.Unlock()
-		if s.revisionSync.vouched(c.Context()) && s.bearerOf(s.Node.Revisions.State(), token).role == anyone {
+		if s.vouched(c.Context()) && s.bearerOf(s.Revisions.State(), token).role == anyone {
 			return nil
 		}
 	}
-	return problem(http.StatusServiceUnavailable, "control %d does not know the token, but has just started or is cut off, and may have yet to learn of it: ask another, or try again shortly", s.Index)
+	return problem(http.StatusServiceUnavailable, "%v does not know the token, but has just started or is cut off, and may have yet to learn of it: ask another, or try again shortly", s.addr())
 }

@@ -18,10 +18,10 @@ func (s *Server) refuseOtherEra(c *call) error {
 	switch era, err := strconv.Atoi(named); {
 	case err != nil:
 		return problem(http.StatusBadRequest, "%s is %q: send the number that cluster.json has as era", api.EraHeader, named)
-	case era > int(s.Node.Revisions.State().Era):
+	case era > int(s.Revisions.State().Era):
 		return problem(http.StatusPreconditionFailed, "the request is for a restored copy, and this is the network that it was restored from: "+
 			"stop this one first, or run the copy where it cannot reach these machines")
-	case !s.Node.Revisions.State().DescendsFrom(revision.Era(era)):
+	case !s.Revisions.State().DescendsFrom(revision.Era(era)):
 		return problem(http.StatusPreconditionFailed, "the request is for another restore of this network, such as a copy for practice: "+
 			"to reach this one, use the cluster.json of the directory that it was restored into")
 	}

@@ -34,7 +34,7 @@ type front struct {
 
 func (f front) Now() roster.Time { return f.server.Now() }
 
-func (f front) Unchecked(now roster.Time) roster.Time { return f.server.Node.Unchecked(now) }
+func (f front) Unchecked(now roster.Time) roster.Time { return f.server.own.Unchecked(now) }
 
 func (f front) ShortOfCPU() bool { return f.server.shedder.Shedding() }
 

@@ -162,12 +162,12 @@ func (f *feed) hear(now roster.Time, news []query.News) {
 // readNews passes on what this shard's ledger has learnt.
 func (f *feed) readNews() error {
 	s := f.feeds.server
-	f.level = s.Node.Level()
+	f.level = s.own.Level()
 	f.unreadMu.Lock()
 	unread := f.unread
 	f.unread = query.Unread{}
 	f.unreadMu.Unlock()
-	news, late := unread.Read(f.resolved, s.Now(), s.Node.Known)
+	news, late := unread.Read(f.resolved, s.Now(), s.own.Known)
 	return f.postNews(late, news)
 }
 

@@ -33,7 +33,7 @@ func (f *feed) checkFresh(a *api.Answer) error {
 func (s *Server) freshFor(a *api.Answer) time.Duration {
 	trip := s.fan.RoundTrip()
 	longest := s.peers.patience + storageTrips*trip
-	wait, shard := s.Plan.Deadline+2*s.Node.RoundTrip(), s.shard
+	wait, shard := s.Plan.Deadline+2*s.own.RoundTrip(), s.shard
 	for _, p := range a.Subregions {
 		if of := s.Plan.ShardOf(p.Subregion); of != shard && of != s.shard {
 			shard, wait = of, max(wait, s.Plan.Deadline+2*trip)
@@ -57,7 +57,7 @@ func (s *Server) staleAt(a *api.Answer) time.Time {
 // distance returns the round trip to the furthest storage node, as far as the links explain it. A process that is
 // overloaded reads its replies late, and would take its own delay for distance just when its labels are stale.
 func (s *Server) distance() time.Duration {
-	return s.feeds.trips.note(time.Now(), max(s.Node.RoundTrip(), s.fan.RoundTrip()))
+	return s.feeds.trips.note(time.Now(), max(s.own.RoundTrip(), s.fan.RoundTrip()))
 }
 
 // recentLeast is the least of the durations that it was given in the last one or two spells.

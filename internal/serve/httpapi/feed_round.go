@@ -80,7 +80,7 @@ func (f *feed) begin(ctx context.Context) {
 
 // showLife sends a keepAlive, once the state machine has shown that it runs. If that is stuck, the readers move on.
 func (f *feed) showLife() {
-	f.feeds.server.Node.AwaitTurn()
+	f.feeds.server.own.AwaitTurn()
 	f.publish(keepAlive, nil)
 }
 

@@ -57,10 +57,10 @@ func newFeeds(s *Server, mostStreams int) *feeds {
 	limits.Seats, limits.Bytes = mostFeeds, feedBytes
 	fs := &feeds{server: s, gate: admit.New(limits), byQuery: map[feedName]*feed{}, bySubregion: map[int][]*feed{},
 		places: streamSeats{limit: mostStreams, byClient: map[admit.Client]int{}, offDuty: map[string]int{}}}
-	fs.borrowed = borrowedSheets{owned: s.Plan.Owned(s.Index), feeds: map[sheet.Sheet]int{}}
+	fs.borrowed = borrowedSheets{owned: s.owned(), feeds: map[sheet.Sheet]int{}}
 	limits.Bytes = resentBytes
 	fs.resent = admit.New(limits)
-	s.Node.Listen(func(news []query.News) { fs.hear(s.Now(), news) })
+	s.own.Listen(func(news []query.News) { fs.hear(s.Now(), news) })
 	return fs
 }
 

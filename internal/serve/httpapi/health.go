@@ -22,6 +22,7 @@ func (s *Server) notReady() error {
 // unready returns why a client should ask another control process, or nil if this one can serve.
 func (s *Server) unready() error {
 	switch {
+	case s.isGateway():
 	case !s.Node.Ready():
 		return s.notReady()
 	case s.Node.Limping():
@@ -61,6 +62,9 @@ func (s *Server) describeReadiness(h http.Header) error {
 	if troubles := s.ownVitals().Troubles; troubles != 0 {
 		h.Set(troublesHeader, strconv.Itoa(int(troubles)))
 	}
+	if s.isGateway() {
+		return nil
+	}
 	if len(s.Node.UnreadHistory()) > 0 {
 		h.Set(unreadHeader, "true")
 	}
@@ -91,6 +95,10 @@ type shortcomings struct {
 
 // markDegraded tells the client if another replica may have a better answer, and how long to wait for one.
 func (s *Server) markDegraded(c *call, a *api.Answer) {
+	if s.isGateway() {
+		s.markAtGateway(c, a)
+		return
+	}
 	markRoundTrip(c, s.Node.RoundTrip())
 	if s.degraded(a) {
 		c.markDoubtful(s.solitude() | s.severance(a))
@@ -103,7 +111,7 @@ func (s *Server) markDegraded(c *call, a *api.Answer) {
 // statusOf returns the status of an answer that has been through markDegraded. A
 // proxy reads nothing else, and asks another replica on 503.
 func (s *Server) statusOf(c *call, a *api.Answer) int {
-	if a.Label != api.Unavailable || c.header().Get(api.DegradedHeader) == "" || !s.Node.Stranded() && !s.outdone(a) && !s.outread(a) {
+	if s.isGateway() || a.Label != api.Unavailable || c.header().Get(api.DegradedHeader) == "" || !s.Node.Stranded() && !s.outdone(a) && !s.outread(a) {
 		return http.StatusOK
 	}
 	c.header().Set("Retry-After", "1")
@@ -117,6 +125,9 @@ func (s *Server) degraded(a *api.Answer) bool {
 // worthLeaving is degraded for a stream's label. A moment's catching up, as after any repair, does not count: the next
 // label would be sound, and has the `missed` that a reader who had left would never get.
 func (s *Server) worthLeaving(a *api.Answer) bool {
+	if s.isGateway() {
+		return s.lacksShard(a)
+	}
 	return s.Node.Limping() || a.Label == api.Unavailable && (s.lacksShard(a) || s.lacksOwn(a))
 }
 

@@ -26,7 +26,7 @@ func (s *Server) newGateway() *frames.Gateway {
 // replicasToAsk returns a shard's processes, its standby last. Each replica prefers its opposite number, which spreads the load, and is at its own site.
 func (s *Server) replicasToAsk(shard int) []int {
 	all, replicas := s.Plan.ProcessesOf(shard), s.Plan.Replicas
-	first := s.Plan.Rank(s.Index) % replicas
+	first := s.peers.site
 	return slices.Concat(all[first:replicas], all[:first], all[replicas:])
 }
 

@@ -27,7 +27,7 @@ type metrics struct {
 
 func newMetrics(s *Server) *metrics {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), shardCollector{s}, vitalsCollector{s}, lockCollector{s})
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	add := promauto.With(registry)
 	counters := func(name, help string, labels ...string) *prometheus.CounterVec {
 		return add.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
@@ -43,18 +43,13 @@ func newMetrics(s *Server) *metrics {
 		shardFailures: counters("levee_shard_failures_total", "Requests to another shard that none of its replicas served.").WithLabelValues(),
 		deliveries:    counters("levee_webhook_deliveries_total", "Attempts to deliver an alarm to the webhook.", "outcome"),
 	}
-	gauge := func(name, help string, value func() int) {
-		add.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
-	}
-	gauge("levee_nodes_led", "Storage nodes that this process deals with by its own links, and not through a peer.", s.Node.Led)
-	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_ledger_behind_seconds", Help: "How long the oldest new batch or reply has waited to be entered. Answers are late by as much."},
-		func() float64 { return s.Node.Unentered(s.Now()).Seconds() })
-	gauge("levee_subregions", "Subregions of the whole levee, in every shard.", s.Plan.Subregions)
-	gauge("levee_controls_out", "Control processes of this shard and those beside it that this one finds down or not ready, whether or not their alarms are cleared.", func() int {
+	m.gauge("levee_ready", "1 while this process passes /readyz.", func() int { return map[bool]int{true: 1}[s.Ready()] })
+	m.gauge("levee_subregions", "Subregions of the whole levee, in every shard.", s.Plan.Subregions)
+	m.gauge("levee_controls_out", "Control processes that this one watches, and finds down or not ready, whether or not their alarms are cleared.", func() int {
 		return len(slices.DeleteFunc(s.controlStates(), func(c api.Control) bool { return !isOut(c) }))
 	})
-	gauge("levee_streams", "Streams that are open.", s.feeds.streams)
-	gauge("levee_stream_queries", "Different queries among the open streams.", s.feeds.queries)
+	m.gauge("levee_streams", "Streams that are open.", s.feeds.streams)
+	m.gauge("levee_stream_queries", "Different queries among the open streams.", s.feeds.queries)
 	answers := counters("levee_answers_total", "Answers, by label.", "label")
 	for _, label := range []api.Label{api.Complete, api.GapsExplained, api.Suspect, api.Unavailable} {
 		m.answers[label] = answers.WithLabelValues(string(label))
@@ -65,20 +60,36 @@ func newMetrics(s *Server) *metrics {
 	return m
 }
 
+func (m *metrics) gauge(name, help string, value func() int) {
+	promauto.With(m.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+}
+
+// addShardMetrics adds those that a gateway lacks.
+func (s *Server) addShardMetrics() {
+	m := s.metrics
+	m.registry.MustRegister(shardCollector{s}, vitalsCollector{s}, lockCollector{s})
+	m.gauge("levee_nodes_led", "Storage nodes that this process deals with by its own links, and not through a peer.", s.Node.Led)
+	promauto.With(m.registry).NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "levee_ledger_behind_seconds", Help: "How long the oldest new batch or reply has waited to be entered. Answers are late by as much."},
+		func() float64 { return s.Node.Unentered(s.Now()).Seconds() })
+}
+
 // scrapedBytes is about what a scrape takes for each subregion of the shard.
 const scrapedBytes = 16 << 10
 
 // scrape holds no core while it waits for storage nodes.
 func (s *Server) scrape(c *call) error {
-	if err := c.permit.Keep(writerBytes + int64(s.Plan.Owned(s.Index).Len())*scrapedBytes); err != nil {
-		return err
-	}
-	levee, err := s.readLevee(c)
-	if err != nil {
+	if err := c.permit.Keep(writerBytes + int64(s.owned().Len())*scrapedBytes); err != nil {
 		return err
 	}
 	fresh := prometheus.NewRegistry()
-	fresh.MustRegister(levee)
+	if !s.isGateway() {
+		levee, err := s.readLevee(c)
+		if err != nil {
+			return err
+		}
+		fresh.MustRegister(levee)
+	}
 	return c.delegate(promhttp.HandlerFor(prometheus.Gatherers{s.metrics.registry, fresh}, promhttp.HandlerOpts{}).ServeHTTP)
 }
 
@@ -99,7 +110,6 @@ func (m *metrics) route(path string) func(status int, took time.Duration) {
 type shardCollector struct{ s *Server }
 
 var (
-	readyDesc      = prometheus.NewDesc("levee_ready", "1 while this process passes /readyz.", nil, nil)
 	sheddingDesc   = prometheus.NewDesc("levee_shedding", "1 while this process holds queries back, because it is short of CPU.", nil, nil)
 	clockDesc      = prometheus.NewDesc("levee_clock_offset_seconds", "How far this process's clock is ahead, or 0 unless it is out of step.", nil, nil)
 	watermarkDesc  = prometheus.NewDesc("levee_watermark_lag_seconds", "How far an answer's watermark may trail the clock.", nil, nil)
@@ -111,7 +121,7 @@ var (
 )
 
 func (c shardCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, d := range []*prometheus.Desc{readyDesc, sheddingDesc, clockDesc, watermarkDesc, upDesc, copiesDesc, challengesDesc, droppedDesc, alarmsDesc} {
+	for _, d := range []*prometheus.Desc{sheddingDesc, clockDesc, watermarkDesc, upDesc, copiesDesc, challengesDesc, droppedDesc, alarmsDesc} {
 		out <- d
 	}
 }
@@ -123,7 +133,6 @@ func (c shardCollector) Collect(out chan<- prometheus.Metric) {
 	truth := map[bool]float64{true: 1}
 	node, now := c.s.Node, c.s.Now()
 	_, by := node.Clock(now)
-	gauge(readyDesc, truth[c.s.unready() == nil])
 	gauge(sheddingDesc, truth[c.s.shedder.Shedding()])
 	gauge(clockDesc, by.Seconds())
 	gauge(watermarkDesc, now.Sub(node.Watermark(now)).Seconds())

@@ -27,7 +27,7 @@ func (w *controlStates) outdoneIn(plan *roster.Plan, self int, wanted func(shard
 		}
 		var gained []int
 		for shard := range plan.Shards() {
-			switch since, unreached := w.unreachedSince(plan.ReplicasOf(shard)); {
+			switch since, unreached := w.unreachedSince(plan.ProcessesOf(shard)); {
 			case shard == own, !wanted(shard):
 			case unreached && said.outlasts(shard, since):
 				gained = append(gained, shard)

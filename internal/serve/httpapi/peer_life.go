@@ -14,7 +14,7 @@ import (
 
 // liveness serves GET /healthz. It takes no lock that a query could hold up.
 func (s *Server) liveness(c *call) error {
-	markRoundTrip(c, s.Node.RoundTrip())
+	markRoundTrip(c, s.own.RoundTrip())
 	if s.refusals.overloaded(time.Now()) {
 		c.header().Set(api.LoadHeader, api.LoadBusy)
 	}

@@ -25,12 +25,13 @@ import (
 // prove itself to them and which of them answer. It knows nothing of what they are asked.
 type peers struct {
 	plan *roster.Plan
-	// index and shard are this process's.
-	index, shard int
+	// index and shard are this process's. site is the rank of the replicas that it prefers, since they stand where it does.
+	index, shard, site int
 	// patience is how long a shard's replicas together may take over a small
 	// request: enough for one to hang and the next to wait out a storage node.
-	patience  time.Duration
-	addresses func() []string
+	patience time.Duration
+	// addresses are the control processes'. gateways may be nil.
+	addresses, gateways func() []string
 	// files is how many connections it may have to all the others together, streams apart.
 	files int
 	// identity is shown to the others. Without one, token is.
@@ -39,9 +40,10 @@ type peers struct {
 	ca       string
 	// certified is set where each process has its own certificate, which a rekey replaces.
 	certified bool
-	states    *controlStates
-	failures  prometheus.Counter
-	log       *slog.Logger
+	// gatewayStates is by number, and only a gateway fills it in.
+	states, gatewayStates *controlStates
+	failures              prometheus.Counter
+	log                   *slog.Logger
 	// shortOfCPU reports whether this process is.
 	shortOfCPU func() bool
 	// redialled, if set, is called when the clients have been made anew.
@@ -53,12 +55,18 @@ type peers struct {
 }
 
 // newPeers can call nobody until redial.
-func newPeers(o *Options) *peers {
-	return &peers{
-		plan: o.Plan, index: o.Index, shard: o.Plan.Serves(o.Index), patience: time.Duration(o.Plan.Replicas+1) * o.Plan.Deadline,
-		addresses: o.ControlURLs, identity: o.Identity, token: o.Token, certified: o.OwnCertificate != nil && !o.SharedCertificate, ca: o.CA,
-		states: newControlStates(o.Plan.Controls()), log: o.Log, files: transport.SocketShare(o.Plan.Followed(o.Index).Len()),
+func newPeers(o *Options, shard int) *peers {
+	p := &peers{
+		plan: o.Plan, index: o.Index, shard: shard, patience: time.Duration(o.Plan.Replicas+1) * o.Plan.Deadline,
+		addresses: o.ControlURLs, gateways: o.Gateways, identity: o.Identity, token: o.Token, certified: o.OwnCertificate != nil && !o.SharedCertificate, ca: o.CA,
+		states: newControlStates(o.Plan.Controls()), gatewayStates: newControlStates(o.Plan.Gateways), log: o.Log,
 	}
+	if shard == noShard {
+		p.site, p.files = gatewayIndex(o.Index)%o.Plan.Replicas, transport.SocketShare(o.Plan.Controls()/2) // its links have one socket each
+	} else {
+		p.site, p.files = o.Plan.Rank(o.Index)%o.Plan.Replicas, transport.SocketShare(o.Plan.Followed(o.Index).Len())
+	}
+	return p
 }
 
 // clients suit one state of the revisions. A move or a rekey has them all made anew.
@@ -69,6 +77,9 @@ type clients struct {
 	// byShard is nil for the process's own. byIndex has one for each whose address is known, and nil for one that has been removed.
 	byShard []*peerShard
 	byIndex []*client.Client
+	// gateways has one for each, by number. toGateways asks whichever answers, and is nil if there are none.
+	gateways   []*client.Client
+	toGateways *client.Client
 }
 
 func (p *peers) clients() *clients { return p.current.Load() }
@@ -81,8 +92,15 @@ func (p *peers) redial(state *revision.State) error {
 	for i := range config.Servers {
 		config.Generations = append(config.Generations, state.Generation(message.Addr{Role: message.Control, Index: i}.Process()))
 	}
+	if p.gateways != nil {
+		config.Gateways = p.gateways()
+		config.Gateways = config.Gateways[:min(len(config.Gateways), p.plan.Gateways)] // the process reopens for more
+	}
+	for number := range config.Gateways {
+		config.Generations = append(config.Generations, state.Generation(message.GatewayAddr(number).Process()))
+	}
 	old := p.clients()
-	if old != nil && slices.Equal(old.config.Servers, config.Servers) && slices.Equal(old.config.Generations, config.Generations) &&
+	if old != nil && slices.Equal(old.config.Servers, config.Servers) && slices.Equal(old.config.Gateways, config.Gateways) && slices.Equal(old.config.Generations, config.Generations) &&
 		old.epoch == peerTokenEpoch(state) {
 		return nil
 	}
@@ -107,11 +125,12 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 			return nil, err
 		}
 	}
-	most := p.poolSize()
-	dial := func(patience time.Duration, indexes ...int) (*client.Client, error) {
+	most, addresses := p.poolSize(), slices.Concat(config.Servers, config.Gateways)
+	// dial takes places among the addresses.
+	dial := func(patience time.Duration, most int, indexes ...int) (*client.Client, error) {
 		some := client.Config{Token: config.Token, CA: config.CA, Era: config.Era, Patience: patience, NoProxy: true, MaxConnections: most}
 		for _, i := range indexes {
-			some.Servers = append(some.Servers, config.Servers[i])
+			some.Servers = append(some.Servers, addresses[i])
 			if p.certified {
 				some.Generations = append(some.Generations, config.Generations[i])
 			}
@@ -123,7 +142,7 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 		if !p.plan.HasControl(i) {
 			continue
 		}
-		all.byIndex[i], err = dial(0, i)
+		all.byIndex[i], err = dial(0, most, i)
 		if err != nil {
 			return nil, err
 		}
@@ -135,11 +154,14 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 		// Each replica prefers its opposite number, which spreads the load.
 		var replicas []int
 		for r := range p.plan.Replicas {
-			replicas = append(replicas, p.plan.ReplicasOf(shard)[(p.plan.Rank(p.index)+r)%p.plan.Replicas])
+			replicas = append(replicas, p.plan.ReplicasOf(shard)[(p.site+r)%p.plan.Replicas])
+		}
+		if standby, found := p.plan.StandbyOf(shard); found {
+			replicas = append(replicas, standby)
 		}
 		other := &peerShard{patience: p.patience, crowdedFrom: most / 2, shortOfCPU: p.shortOfCPU}
 		for _, c := range []**client.Client{&other.client, &other.spare} {
-			if *c, err = dial(p.plan.Deadline+25*time.Millisecond, replicas...); err != nil {
+			if *c, err = dial(p.plan.Deadline+25*time.Millisecond, most, replicas...); err != nil {
 				return nil, err
 			}
 		}
@@ -148,7 +170,41 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 			all.byShard[shard].replicas = append(all.byShard[shard].replicas, all.byIndex[i])
 		}
 	}
-	return all, nil
+	var preferred []int
+	for _, number := range p.gatewaysInOrder(len(config.Gateways)) {
+		preferred = append(preferred, len(config.Servers)+number)
+	}
+	all.gateways = make([]*client.Client, len(config.Gateways))
+	for number := range all.gateways {
+		if all.gateways[number], err = dial(0, most, len(config.Servers)+number); err != nil {
+			return nil, err
+		}
+	}
+	if len(preferred) > 0 {
+		all.toGateways, err = dial(p.patience, max(most, p.files/(4*len(preferred))), preferred...)
+	}
+	return all, err
+}
+
+// gatewaysInOrder returns their numbers, with those of this process's site first. Shards begin with different ones.
+func (p *peers) gatewaysInOrder(gateways int) (numbers []int) {
+	var far []int
+	for i := range gateways {
+		if number := (i + max(0, p.shard)*p.plan.Replicas) % gateways; number%p.plan.Replicas == p.site {
+			numbers = append(numbers, number)
+		} else {
+			far = append(far, number)
+		}
+	}
+	return append(numbers, far...)
+}
+
+// of returns the client of a control process, or by its gatewayIndex that of a gateway.
+func (all *clients) of(index int) *client.Client {
+	if index < 0 {
+		return all.gateways[gatewayIndex(index)]
+	}
+	return all.byIndex[index]
 }
 
 // poolSize shares the files among the pools, so that no crowd of wide requests can take those that the store needs.
@@ -158,7 +214,7 @@ func (p *peers) poolSize() int {
 }
 
 func (all *clients) close() {
-	for _, c := range all.byIndex {
+	for _, c := range slices.Concat(all.byIndex, all.gateways, []*client.Client{all.toGateways}) {
 		if c != nil {
 			c.Close()
 		}
@@ -208,20 +264,24 @@ func (p *peers) near() []int {
 	})
 }
 
-// isBeside reports whether a shard is this process's own, or next to it in the ring of shards.
+// isBeside reports whether a shard is this process's own, or next to it in the ring of shards. It is not for a gateway.
 func (p *peers) isBeside(shard int) bool {
 	apart := max(shard-p.shard, p.shard-shard)
 	return apart <= 1 || apart == p.plan.Shards()-1
 }
 
-// alwaysWatches reports whether a process is of the shards beside this one, or a partner.
+// alwaysWatches reports whether a process is of the shards beside this one, or a partner. A gateway watches them all.
 func (p *peers) alwaysWatches(index int) bool {
-	return p.isBeside(p.plan.Serves(index)) || p.plan.ConfirmTogether(p.index, index)
+	return p.shard == noShard || p.isBeside(p.plan.Serves(index)) || p.plan.ConfirmTogether(p.index, index)
 }
 
 // addressOf returns a process's URL, or "" if that is not known.
 func (p *peers) addressOf(index int) string {
-	if servers := p.clients().config.Servers; index < len(servers) {
+	servers := p.clients().config.Servers
+	if index < 0 {
+		servers, index = p.clients().config.Gateways, gatewayIndex(index)
+	}
+	if index < len(servers) {
 		return servers[index]
 	}
 	return ""
@@ -279,7 +339,7 @@ func (p *peers) askProcess(ctx context.Context, index int, path string, in, out 
 	if err != nil {
 		return err
 	}
-	reply, err := p.clients().byIndex[index].Do(ctx, http.MethodPost, path, body)
+	reply, err := p.clients().of(index).Do(ctx, http.MethodPost, path, body)
 	if err != nil {
 		return err
 	}

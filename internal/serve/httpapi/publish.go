@@ -19,7 +19,7 @@ const longestCrossing = 45 * time.Second
 // publish spreads the revisions that this process has, and waits until they are on its disk and in storage.
 // While storage is out, a replica's disk will do, and the result is marked Unstored.
 func (s *Server) publish(c *call) (api.Reach, error) {
-	book := s.Node.Revisions
+	book := s.Revisions
 	state := book.State()
 	s.Wake()
 	reach := api.Reach{Unreached: s.revisionSync.withAll(c.Context())}
@@ -53,7 +53,7 @@ func (s *Server) publishToStorage(c *call) (api.Reach, error) {
 
 // publishToShards is publish, and also finds the shards that do not come to hold the revisions.
 func (s *Server) publishToShards(c *call) (api.Reach, error) {
-	state := s.Node.Revisions.State()
+	state := s.Revisions.State()
 	reach, err := s.publish(c)
 	if err == nil {
 		reach.Lacking = s.shardsLacking(c, state, reach.Unreached)
@@ -108,7 +108,7 @@ func (s *Server) saveRevisions(ctx context.Context) (ended bool) {
 	}
 	done := make(chan struct{})
 	go func() {
-		s.Node.Revisions.SaveAgain()
+		s.Revisions.SaveAgain()
 		<-s.saving
 		close(done)
 	}()
@@ -122,7 +122,7 @@ func (s *Server) saveRevisions(ctx context.Context) (ended bool) {
 
 // checkHonoured comes after a change has been published, since the process that took the second copy may have told of its token's revocation.
 func (s *Server) checkHonoured(c *call, a api.Action) error {
-	if !s.Node.Revisions.State().Honours(c.by, a.At) {
+	if !s.Revisions.State().Honours(c.by, a.At) {
 		return c.unauthorized()
 	}
 	return nil

@@ -124,6 +124,10 @@ func (s *Server) headOf(c *call) message.Head {
 // Pulse implements frames.Shard.
 func (s shardEnd) Pulse() *message.Pulse {
 	pulse := linkend.PulseOf(s.Node, s.Now())
+	pulse.Revisions = s.Revisions.State().Digest
+	if now := s.Now(); s.Node.SurelyInStep(now) {
+		pulse.Clock = now
+	}
 	switch {
 	case s.refusals.overloaded(time.Now()):
 		pulse.Load = message.Overloaded

@@ -15,6 +15,7 @@ import (
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/export"
+	"example.com/levee/internal/shard/view"
 )
 
 var excerptLists = sync.Pool{New: func() any { return new(excerpt.List) }}
@@ -63,7 +64,7 @@ func (s *Server) resolve(q api.Query) (query.Query, error) {
 	if err != nil {
 		return query.Query{}, err
 	}
-	resolved, err := query.Resolve(s.Plan, q, now, s.Node.Watermark(now))
+	resolved, err := query.Resolve(s.Plan, q, now, view.WatermarkAt(s.Plan, now))
 	if err == nil {
 		return resolved, nil
 	}
@@ -88,7 +89,7 @@ func (s *Server) announce(c *call, q *asked, a *api.Answer) (status int) {
 	c.header().Set(api.WatermarkHeader, a.Watermark.String())
 	s.metrics.answers[a.Label].Inc()
 	s.markDegraded(c, a)
-	markRoundTrip(c, max(s.Node.RoundTrip(), s.fan.RoundTrip()))
+	markRoundTrip(c, max(s.own.RoundTrip(), s.fan.RoundTrip()))
 	if q.RequireComplete && a.Label != api.Complete {
 		return http.StatusConflict // even if stranded: clients tell by this alone that their requirement failed
 	}

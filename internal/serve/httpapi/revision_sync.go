@@ -92,9 +92,9 @@ func (r revisionSync) storedByAny(ctx context.Context, state *revision.State) bo
 	})
 }
 
-// vouched reports whether a process nearby that has caught up has no revision that this one then lacks.
-func (r revisionSync) vouched(ctx context.Context) bool {
-	return r.anySays(ctx, r.peers.near(), func(theirs *revision.Note) bool { return theirs.Current && !r.book.State().Lacks(theirs.Have) })
+// vouchedBy reports whether one of some processes that has caught up has no revision that this one then lacks.
+func (r revisionSync) vouchedBy(ctx context.Context, others []int) bool {
+	return r.anySays(ctx, others, func(theirs *revision.Note) bool { return theirs.Current && !r.book.State().Lacks(theirs.Have) })
 }
 
 // anySays has some other processes list their revisions, and send those that this one lacks. It reports whether any reply
@@ -116,8 +116,13 @@ func (r revisionSync) anySays(ctx context.Context, others []int, test func(their
 	return passed.Load()
 }
 
-// withAll is withEvery for all the other processes.
+// withAll is withEvery for all the other processes. The gateways are told too, but their disks confirm nothing.
 func (r revisionSync) withAll(ctx context.Context) (unreached []int) {
+	var telling sync.WaitGroup
+	defer telling.Wait()
+	for number := range r.peers.clients().gateways {
+		telling.Go(func() { _, _ = r.with(ctx, gatewayIndex(number)) }) // one that is missed sees it in a pulse
+	}
 	return r.withEvery(ctx, r.peers.others())
 }
 

@@ -25,11 +25,11 @@ func (s *Server) exchange(c *call) error {
 		return badRequest(err)
 	}
 	reply.Current = s.knowsRevisions()
-	book := s.Node.Revisions
+	book := s.Revisions
 	state := reply.Stamp(book)
 	s.saveRevisions(c.Context())
 	if reply.Unsaved = !book.Saved(state); reply.Digest != note.Digest {
-		reply.Have, reply.InStorage = state.IDs(), s.Node.Spread(state)
+		reply.Have, reply.InStorage = state.IDs(), !s.isGateway() && s.Node.Spread(state)
 		if note.List {
 			reply.Revisions, _ = state.Beyond(note.Have, maxRevisions/4)
 		}
@@ -45,7 +45,7 @@ func (s *Server) revisions(c *call) error {
 	if err := c.takeCore(); err != nil {
 		return err
 	}
-	state := s.Node.Revisions.State()
+	state := s.Revisions.State()
 	if s.bearerOf(state, tokenOf(c.Request)).outdated {
 		return c.writeJSON(http.StatusOK, &api.Revisions{Revisions: state.ControlRekeys()})
 	}
@@ -58,7 +58,7 @@ func (s *Server) takeRevisions(c *call) error {
 	if err := c.readJSON(maxRevisions, &given); err != nil {
 		return err
 	}
-	unsigned := func(r revision.Signed) bool { return !s.Node.Revisions.Signers.ByRoot(r) }
+	unsigned := func(r revision.Signed) bool { return !s.Revisions.Signers.ByRoot(r) }
 	if len(given.Revisions) == 0 || slices.ContainsFunc(given.Revisions, unsigned) {
 		return problem(http.StatusForbidden, "this takes only revisions that are signed with this network's root key, in operator.json")
 	}

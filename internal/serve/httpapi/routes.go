@@ -102,6 +102,7 @@ var routes = []route{
 	{"GET", "/v1/rules", viewer, true, (*Server).rules},
 	{"POST", "/v1/rules/apply", desk, true, (*Server).applyRules},
 	{"GET", "/v1/map", viewer, false, (*Server).drawing},
+	{"GET", "/v1/servers", viewer, false, (*Server).servers},
 	{"GET", "/v1/settings", viewer, false, (*Server).settings},
 	{"GET", "/v1/webhook/secret", operator, false, (*Server).webhookSecret},
 	{"GET", "/v1/backup", operator, false, (*Server).backup},
@@ -135,12 +136,14 @@ var privateRoutes = []route{
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", keptPath, operator, false, (*Server).exchangeKept},
 	{"POST", storedPath, operator, false, (*Server).sayIfStored},
+	{"GET", reissuesPath, anyone, false, (*Server).tellReissues},
+	{"POST", surveyPath, operator, true, (*Server).surveyForControl},
 	{"POST", exchangePath, operator, false, (*Server).exchange},
 	{"POST", revision.CanvassPath, operator, false, (*Server).vote},
 	{"POST", revision.ProposePath, operator, false, (*Server).takeProposal},
 	{"POST", keeper.HandOverPath, operator, false, (*Server).takeOverKept},
 	{"GET", consoleStatusPath, viewer, true, (*Server).status},
-	{"GET", "/simulator/map", viewer, true, (*Server).radioMap},
+	{"GET", radioMapPath, viewer, true, (*Server).radioMap},
 	{"GET", "/debug/pprof/", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Index) }},
 	{"GET", "/debug/pprof/profile", operator, false, func(_ *Server, c *call) error { return c.delegate(pprof.Profile) }},
 }
@@ -176,7 +179,7 @@ func (s *Server) handler(r route) http.HandlerFunc {
 	observe := s.metrics.route(r.path)
 	return func(w http.ResponseWriter, req *http.Request) {
 		began := time.Now()
-		state := s.Node.Revisions.State()
+		state := s.Revisions.State()
 		c := &call{ResponseWriter: w, Request: req, bearer: s.bearerOf(state, tokenOf(req)), revisedBefore: state, arrived: began}
 		c.server, c.route, c.absentBefore = s, &r, s.absent()
 		defer c.visitor().serve(c)()
@@ -205,7 +208,7 @@ func (s *Server) handler(r route) http.HandlerFunc {
 
 var noStore, noSniff = []string{"no-store"}, []string{"nosniff"}
 
-func (s *Server) dispatch(r route, c *call) (err error) {
+func (s *Server) dispatch(r route, c *call) error {
 	if !strings.HasSuffix(r.path, "/readings") { // which goes by its cost
 		bell.LongWork()
 	}
@@ -221,6 +224,8 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	case !r.allows(c.Method):
 		c.header().Set("Allow", strings.Join(r.methods(), ", "))
 		return problem(http.StatusMethodNotAllowed, "%s takes %s, not %s", c.URL.Path, strings.Join(r.methods(), " or "), c.Method)
+	case c.root && strings.HasPrefix(r.path, "/v1/revisions") && s.isGateway():
+		return s.passToShard(c)
 	case c.root && strings.HasPrefix(r.path, "/v1/revisions"):
 		return s.serveAside(r, c) // so the root can always replace a token that is lost or stolen
 	case c.role == anyone && r.needs > anyone:
@@ -232,8 +237,20 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 		return problem(http.StatusForbidden, "this needs an operator's token for the whole network, and yours is limited to district %s", c.district.Name)
 	case c.role < r.needs:
 		return problem(http.StatusForbidden, "this needs the operator token; the viewer token may only read")
-	case strings.HasPrefix(r.path, shardPrefix) && !s.isPeer(c):
+	case strings.HasPrefix(r.path, shardPrefix) && r.needs > anyone && !s.isPeer(c):
 		return problem(http.StatusForbidden, "this is for control processes")
+	case s.isGateway():
+		return s.dispatchAtGateway(r, c)
+	}
+	return s.dispatchAtShard(r, c)
+}
+
+// dispatchAtShard serves a call whose token a control process has accepted.
+func (s *Server) dispatchAtShard(r route, c *call) error {
+	if passed, err := s.passIfFar(c); passed {
+		return err
+	}
+	switch {
 	case r.needs >= desk && strings.HasPrefix(r.path, "/v1/") && s.tooEarlyFor(r):
 		return s.notReady() // it may not know yet that the token is revoked
 	case !r.ledger:
@@ -253,6 +270,11 @@ func (s *Server) dispatch(r route, c *call) (err error) {
 	if err := s.checkAgain(c); err != nil {
 		return err
 	}
+	return s.serveAdmitted(r, c)
+}
+
+// serveAdmitted takes a call through the main gate.
+func (s *Server) serveAdmitted(r route, c *call) (err error) {
 	c.client = c.clientOf(r.path)
 	c.permit, err = s.gate.Enter(c.client)
 	if err != nil {

@@ -27,15 +27,19 @@ import (
 
 // Options is what a Server needs from its process.
 type Options struct {
-	Plan      *roster.Plan
+	Plan *roster.Plan
+	// Index is the process's number within its role. A gateway has no Node, and needs the Revisions that a Node would bring.
 	Index     int
 	Node      *control.Node
+	Revisions *revision.Book
 	Authority keys.Authority
 	// Controls is each control process's base URL, by index. A network of one
 	// shard needs none. CA is the PEM certificate that theirs chain to.
 	Controls []string
 	// Relocate, if set, gives Controls afresh after each revision, since that may move them.
 	Relocate func() []string
+	// Gateways, if set, gives their base URLs, by number.
+	Gateways func() []string
 	CA       string
 	// OwnCertificate is from CA. A rekey replaces it, unless it is SharedCertificate, as all have one on a single machine.
 	OwnCertificate    *tls.Certificate
@@ -84,7 +88,10 @@ type Options struct {
 // Server is an http.Handler.
 type Server struct {
 	Options
+	// shard is noShard at a gateway, whose Index is negative: see gatewayIndex.
 	shard        int
+	own          ownShard
+	view         gatewayView
 	peers        *peers
 	revisionSync revisionSync
 	// These are of the built-in tokens as they were first.
@@ -92,25 +99,26 @@ type Server struct {
 	// askingAboutToken is held while other processes are asked about a token, so that strangers can cause one such round at a time.
 	askingAboutToken sync.Mutex
 	peerTokens       peerTokens
-	gate, sideGate   *admit.Gate
-	strangers        *strangers
-	shedder          admit.Shedder
-	refusals         *refusalPace
-	compression      compression
-	spared           atomic.Bool
-	awaiting         awaiting
-	sockets          *transport.SocketTable
-	feeds            *feeds
-	metrics          *metrics
-	health           health
-	mux              *http.ServeMux
-	certificate      atomic.Pointer[tls.Certificate]
-	certificateDue   atomic.Bool
-	webhook          *webhook.Sender
-	webhookAddress   *webhookAddress
-	stalls           *stallDetector // nil until Serve
-	absences         absences
-	refill           refill
+	// passGate is for the requests that are passed on, so that a server which hangs fills no other.
+	gate, sideGate, passGate *admit.Gate
+	strangers                *strangers
+	shedder                  admit.Shedder
+	refusals                 *refusalPace
+	compression              compression
+	spared                   atomic.Bool
+	awaiting                 awaiting
+	sockets                  *transport.SocketTable
+	feeds                    *feeds
+	metrics                  *metrics
+	health                   health
+	mux                      *http.ServeMux
+	certificate              atomic.Pointer[tls.Certificate]
+	certificateDue           atomic.Bool
+	webhook                  *webhook.Sender
+	webhookAddress           *webhookAddress
+	stalls                   *stallDetector // nil until Serve
+	absences                 absences
+	refill                   refill
 	// timedAfter counts the sleeps since which another server has agreed with the clock.
 	timedAfter atomic.Uint64
 	// sending counts the answers that are being sent as they are made.
@@ -138,48 +146,66 @@ type Server struct {
 	backingUp sync.Mutex
 }
 
-// New checks the options. It opens no connection.
+// New returns a control process's server. It checks the options, and opens no connection.
 func New(o Options) (*Server, error) {
-	switch {
-	case o.Token == "" || o.Token == o.ViewerToken:
-		return nil, errors.New("the API needs an operator token that differs from the viewer token")
-	case o.Plan.Shards() > 1 && len(o.Controls) < o.Plan.Controls():
-		return nil, fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
-	}
-	o.setDefaults()
-	o.Limits.HeldUp = o.Node.HeldUp
-	o.Plan = o.Plan.Following(o.Node.Revisions.Amendments)
-	s := &Server{Options: o, shard: o.Plan.Serves(o.Index), gate: admit.New(o.Limits), refusals: newRefusalPace(), peerTokens: peerTokens{identity: o.Identity}}
-	s.life, s.longFrom, s.pieceRows, s.mostToCut, s.maxEntries = rand.Uint64(), longFrom, pieceRows, mostToCut, maxEntries
-	s.sideGate, s.strangers = admit.New(sideLimits(o.Limits)), newStrangers()
-	s.saving = make(chan struct{}, 1)
-	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
-	s.fan, s.questions = s.newGateway(), questions()
-	s.closing, s.close = context.WithCancel(context.Background())
-	s.lists.records.Run = askOnce[[]shardDoubts]
-	s.lists.surveys.Run, s.lists.briefSurveys.Run = askOnce[survey], askOnce[survey]
-	s.lists.glances.Run, s.lists.farPatience = askOnce[error], farPatience
-	s.peers = newPeers(&s.Options)
-	s.peers.shortOfCPU, s.peers.redialled = s.shedder.Shedding, s.fan.Redial
-	s.revisionSync = revisionSync{s.peers, o.Node.Revisions, o.Wake}
-	o.Node.Revisions.Watch(func(state *revision.State) {
-		if err := s.peers.redial(state); err != nil {
-			s.Log.Error("cannot call the other control processes as the revisions say", "error", err)
-		}
-	})
-	err := s.peers.redial(o.Node.Revisions.State())
+	o.Revisions = o.Node.Revisions
+	s, err := newServer(o, o.Plan.Serves(o.Index), o.Node)
 	if err != nil {
 		return nil, err
 	}
-	s.sockets = transport.NewSocketTable(transport.SocketShare(o.Plan.Followed(o.Index).Len()))
-	s.feeds = newFeeds(s, s.sockets.MostStreams())
-	s.metrics = newMetrics(s)
-	s.peers.failures = s.metrics.shardFailures
-	s.mux = s.newMux()
+	s.questions = questions()
+	s.addShardMetrics()
 	s.records = s.newRecords()
 	s.keeper = s.newKeeper()
 	s.webhook, err = s.newWebhook()
 	return s, err
+}
+
+// NewGateway is New for a gateway.
+func NewGateway(o Options) (*Server, error) {
+	o.Index = gatewayIndex(o.Index)
+	return newServer(o, noShard, emptyShard{})
+}
+
+// newServer makes the parts that both have.
+func newServer(o Options, shard int, own ownShard) (*Server, error) {
+	switch {
+	case o.Token == "" || o.Token == o.ViewerToken:
+		return nil, errors.New("the API needs an operator token that differs from the viewer token")
+	case (o.Plan.Shards() > 1 || shard == noShard) && len(o.Controls) < o.Plan.Controls():
+		return nil, fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
+	}
+	o.setDefaults()
+	o.Limits.HeldUp = own.HeldUp
+	o.Plan = o.Plan.Following(o.Revisions.Amendments)
+	s := &Server{Options: o, shard: shard, own: own, passGate: admit.New(o.Limits), gate: admit.New(o.Limits), refusals: newRefusalPace(), peerTokens: peerTokens{identity: o.Identity}}
+	s.life, s.longFrom, s.pieceRows, s.mostToCut, s.maxEntries = rand.Uint64(), longFrom, pieceRows, mostToCut, maxEntries
+	s.sideGate, s.strangers = admit.New(sideLimits(o.Limits)), newStrangers()
+	s.saving = make(chan struct{}, 1)
+	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
+	s.fan = s.newGateway()
+	s.closing, s.close = context.WithCancel(context.Background())
+	s.lists.records.Run = askOnce[[]shardDoubts]
+	s.lists.surveys.Run, s.lists.briefSurveys.Run = askOnce[survey], askOnce[survey]
+	s.lists.glances.Run, s.lists.farPatience = askOnce[error], farPatience
+	s.peers = newPeers(&s.Options, shard)
+	s.peers.shortOfCPU, s.peers.redialled = s.shedder.Shedding, s.fan.Redial
+	s.revisionSync = revisionSync{s.peers, o.Revisions, o.Wake}
+	o.Revisions.Watch(func(state *revision.State) {
+		if err := s.peers.redial(state); err != nil {
+			s.Log.Error("cannot call the other control processes as the revisions say", "error", err)
+		}
+	})
+	err := s.peers.redial(o.Revisions.State())
+	if err != nil {
+		return nil, err
+	}
+	s.sockets = transport.NewSocketTable(s.peers.files)
+	s.feeds = newFeeds(s, s.sockets.MostStreams())
+	s.metrics = newMetrics(s)
+	s.peers.failures = s.metrics.shardFailures
+	s.mux = s.newMux()
+	return s, nil
 }
 
 func (o *Options) setDefaults() {
@@ -237,18 +263,12 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	s.stalls = new(stallDetector)
 	background.Go(func() { s.stalls.run(ctx) })
 	background.Go(func() { s.shed(ctx) })
-	background.Go(s.onceAwake(ctx, s.watchFollowers))
-	background.Go(s.onceAwake(ctx, s.webhook.Run))
-	background.Go(s.onceAwake(ctx, s.webhookAddress.share))
-	background.Go(s.onceAwake(ctx, s.postLists))
-	background.Go(s.onceAwake(ctx, s.watchControls))
-	background.Go(func() { s.watchCertificates(ctx) })
-	background.Go(s.onceAwake(ctx, s.runErrands))
-	background.Go(s.onceAwake(ctx, s.attend))
-	background.Go(s.onceAwake(ctx, s.keeper.Run))
-	background.Go(s.onceAwake(ctx, s.awaitRelief))
-	defer s.keeper.Close(s.Plan.Deadline)
-	background.Go(func() { s.watchClaims(ctx) })
+	if s.isGateway() {
+		background.Go(func() { s.watchNetwork(ctx) })
+	} else {
+		s.beginShardWork(ctx, &background)
+		defer s.keeper.Close(s.Plan.Deadline)
+	}
 	background.Go(func() {
 		<-ctx.Done()
 		s.feeds.close()
@@ -265,6 +285,24 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	}
 	return nil
 }
+
+// beginShardWork starts the loops that only a control process has. They end with ctx.
+func (s *Server) beginShardWork(ctx context.Context, background *sync.WaitGroup) {
+	background.Go(s.onceAwake(ctx, s.watchFollowers))
+	background.Go(s.onceAwake(ctx, s.webhook.Run))
+	background.Go(s.onceAwake(ctx, s.webhookAddress.share))
+	background.Go(s.onceAwake(ctx, s.postLists))
+	background.Go(s.onceAwake(ctx, s.watchControls))
+	background.Go(func() { s.watchCertificates(ctx) })
+	background.Go(s.onceAwake(ctx, s.runErrands))
+	background.Go(s.onceAwake(ctx, s.attend))
+	background.Go(s.onceAwake(ctx, s.keeper.Run))
+	background.Go(s.onceAwake(ctx, s.awaitRelief))
+	background.Go(func() { s.watchClaims(ctx) })
+}
+
+// Ready reports whether the server would pass /readyz.
+func (s *Server) Ready() bool { return s.unready() == nil }
 
 // Close breaks the server's links to other shards, and theirs to it. Serve calls it when it ends.
 func (s *Server) Close() {

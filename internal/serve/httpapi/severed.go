@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,15 +56,24 @@ func (w *controlStates) unreachedSince(controls []int) (since time.Time, unreach
 	return since, unreached
 }
 
-// unreached returns the value of unreachedHeader.
-func (w *controlStates) unreached(plan *roster.Plan) string {
+// lostShards returns since when each shard has been unreached, if it is.
+func (w *controlStates) lostShards(plan *roster.Plan) map[int]time.Time {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	var shards []string
+	lost := map[int]time.Time{}
 	for shard := range plan.Shards() {
-		if _, unreached := w.unreachedSince(plan.ReplicasOf(shard)); unreached {
-			shards = append(shards, strconv.Itoa(shard))
+		if since, unreached := w.unreachedSince(plan.ProcessesOf(shard)); unreached {
+			lost[shard] = since
 		}
+	}
+	return lost
+}
+
+// unreached returns the value of unreachedHeader.
+func (w *controlStates) unreached(plan *roster.Plan) string {
+	var shards []string
+	for _, shard := range slices.Sorted(maps.Keys(w.lostShards(plan))) {
+		shards = append(shards, strconv.Itoa(shard))
 	}
 	return strings.Join(shards, ",")
 }
@@ -73,7 +83,7 @@ func (w *controlStates) severed(plan *roster.Plan, self int) (shards []int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for shard := range plan.Shards() {
-		since, unreached := w.unreachedSince(plan.ReplicasOf(shard))
+		since, unreached := w.unreachedSince(plan.ProcessesOf(shard))
 		mayReach := func(replica int) bool {
 			state := w.states[replica].State
 			return state == api.ControlIsDown || state == api.ControlUp && w.reaches[replica].outlasts(shard, since)
@@ -85,7 +95,12 @@ func (w *controlStates) severed(plan *roster.Plan, self int) (shards []int) {
 	return shards
 }
 
-func (s *Server) severed() []int { return s.peers.states.severed(s.Plan, s.Index) }
+func (s *Server) severed() []int {
+	if s.isGateway() {
+		return s.severedAtGateway()
+	}
+	return s.peers.states.severed(s.Plan, s.Index)
+}
 
 // listLacksShard reports whether a list is about a shard that another replica may reach. The status always is, since it says how the process fares.
 func (s *Server) listLacksShard(c *call, r route) bool {

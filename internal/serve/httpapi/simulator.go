@@ -5,6 +5,8 @@ import (
 	"strconv"
 )
 
+const radioMapPath = "/simulator/map"
+
 func (s *Server) radioMap(c *call) error {
 	params, err := c.only("subregion")
 	if err != nil {

@@ -77,7 +77,7 @@ func (w *stallDetector) slept(now time.Time) uint64 {
 func (s *Server) refuseStale(c *call) error {
 	awaited := strings.EqualFold(c.Request.Header.Get("Expect"), "100-continue") && c.ContentLength != 0
 	if !awaited && (c.metStall || s.stalls != nil && s.stalls.draining(time.Now())) {
-		return problem(http.StatusServiceUnavailable, "control %d was stalled, and cannot tell how long this request waited: nothing was done, so send it again", s.Index)
+		return problem(http.StatusServiceUnavailable, "%v was stalled, and cannot tell how long this request waited: nothing was done, so send it again", s.addr())
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func (s *Server) onceAwake(ctx context.Context, task func(context.Context)) func
 
 // sleeps reports whether another process is a standby that sleeps, as far as this one knows.
 func (s *Server) sleeps(index int) bool {
-	return s.Plan.IsStandby(index) && !s.Node.Revisions.State().OnStandby(s.Plan.Serves(index))
+	return s.Plan.IsStandby(index) && !s.Revisions.State().OnStandby(s.Plan.Serves(index))
 }
 
 // awaitRelief has a standby go back to sleep, which empties its store. The node sees to its records, and this to the kept answers.

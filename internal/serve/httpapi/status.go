@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/shard/view"
 )
 
 func (s *Server) status(c *call) error {
@@ -34,19 +35,14 @@ func (s *Server) status(c *call) error {
 	}
 
 	now, plan := s.Now(), s.Plan
-	verdict, by := s.Node.Clock(now)
 	status := api.Status{
-		Clock:   api.ClockStatus{State: verdict.String(), OffsetSeconds: by.Seconds(), Reason: s.Node.ClockTrouble(verdict, by)},
-		Control: s.Index, Vitals: s.ownVitals(), Role: c.role.String(), TokenName: c.name, Now: now.Stamp(), Watermark: s.Node.Watermark(now).Stamp(), Start: plan.Start.Stamp(),
+		Vitals: s.ownVitals(), Role: c.role.String(), TokenName: c.name, Now: now.Stamp(), Watermark: view.WatermarkAt(plan, now).Stamp(), Start: plan.Start.Stamp(),
 		Subregions: plan.Subregions(), Sensors: plan.Enrolled(), PeriodSeconds: plan.Period.Seconds(),
-		Length: plan.Length, Width: plan.Width, Limits: map[string]api.Limits{}, Nodes: found.Nodes, Controls: s.withOwnView(found.Controls),
+		Length: plan.Length, Width: plan.Width, Limits: map[string]api.Limits{}, Nodes: found.Nodes, Controls: s.withOwnView(found.Controls), Gateways: found.Gateways,
 		Stretches: append(api.Stretches{}, plan.InForce().Stretches...),
 		Districts: append(api.Districts{}, plan.InForce().Districts...), TokenDistrict: c.district.Name, TokenExpires: c.expires,
 	}
-	status.Unlinked, status.Linkless = s.Node.Unlinked()
-	if s.webhook.Active() {
-		status.Webhook = new(s.webhook.State())
-	}
+	s.describeSelf(&status)
 	for kind := range roster.Kind(roster.Kinds) {
 		status.Limits[kind.String()] = plan.Scales[kind].Normal.Limits()
 	}
@@ -57,6 +53,20 @@ func (s *Server) status(c *call) error {
 		s.shorten(&status, subregions)
 	}
 	return c.writeJSON(http.StatusOK, &status)
+}
+
+// describeSelf adds what a status says of the process that gives it.
+func (s *Server) describeSelf(status *api.Status) {
+	if s.isGateway() {
+		status.Control, status.Gateway, status.Clock = -1, new(s.addr().Index), s.clockAtGateway()
+		return
+	}
+	verdict, by := s.Node.Clock(s.Now())
+	status.Control, status.Clock = s.Index, api.ClockStatus{State: verdict.String(), OffsetSeconds: by.Seconds(), Reason: s.Node.ClockTrouble(verdict, by)}
+	status.Unlinked, status.Linkless = s.Node.Unlinked()
+	if s.webhook.Active() {
+		status.Webhook = new(s.webhook.State())
+	}
 }
 
 // shorten gives the short form to a status whose nodes are those that need attention.
@@ -84,11 +94,13 @@ func (s *Server) shorten(status *api.Status, subregions []int) {
 }
 
 // narrowStatus reads the parameter "only", by which a page that asks twice a second leaves out the names of a
-// country's places. With only=own it asks about one subregion of this process's shard, so no other can delay it.
+// country's places. With only=own it asks about one subregion of this process's shard, so no other can delay it. A gateway has none.
 func (s *Server) narrowStatus(params url.Values, subregions []int) ([]int, error) {
 	switch only := params.Get("only"); {
 	case !params.Has("only"), only == "nodes":
 		return subregions, nil
+	case only == "own" && s.isGateway():
+		return nil, nil
 	case only == "own":
 		return []int{s.Plan.Owned(s.Index).First}, nil
 	}

@@ -66,7 +66,7 @@ func (s *Server) newPlace(q api.StreamQuery) (place, error) {
 }
 
 func (s *Server) streamOf(q api.Query) uint32 {
-	return resume.StreamOf(s.Plan.ID(), int(s.Node.Revisions.State().Era), q)
+	return resume.StreamOf(s.Plan.ID(), int(s.Revisions.State().Era), q)
 }
 
 // open takes the reader's first answer, and begins to find what it has missed.

@@ -2,10 +2,15 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/client"
 	"example.com/levee/internal/ledger/query"
 )
 
@@ -23,6 +28,8 @@ type survey struct {
 	// Nodes and Controls are in order.
 	Nodes    []api.Node
 	Controls []api.Control
+	// Gateways are known only if one of them has made the survey, or none could.
+	Gateways []api.Gateway `json:",omitempty"`
 	// Behind says that only a process that is cut off has answered for some.
 	Behind bool
 }
@@ -52,38 +59,90 @@ func (s *Server) surveyOf(c *call, q surveyQuery) (survey, error) {
 }
 
 func (s *Server) askForSurvey(c *call, q surveyQuery) survey {
+	if !s.isGateway() && s.peers.clients().toGateways != nil && !s.isNear(q.Subregions) {
+		return s.askGatewayForSurvey(c, q)
+	}
 	shares, behind := shardSurvey.acrossNoting(s, c, q.Subregions, s.peers.patience, func(some []int) surveyQuery { return surveyQuery{some, q.Brief} })
 	all := survey{Nodes: []api.Node{}, Behind: behind != nil}
 	for _, sh := range shares {
 		if sh.err != nil {
-			sh.out = s.unsurveyed(sh.ShardSplit, sh.err)
+			state := api.ControlIsDown
+			if asProblem(sh.err) != nil {
+				state = api.ControlUnknown // one of them has refused, so it runs
+			}
+			sh.out = s.unsurveyed(sh.ShardSplit, "no control process of its shard answered", state)
 		}
 		all.Nodes, all.Controls = append(all.Nodes, sh.out.Nodes...), append(all.Controls, sh.out.Controls...)
+	}
+	if s.isGateway() {
+		all.Gateways = s.gatewayStates()
 	}
 	return all
 }
 
-// unsurveyed stands for the survey of a shard that gave none.
-func (s *Server) unsurveyed(share query.ShardSplit, failure error) (none survey) {
-	for _, n := range share.Subregions {
-		none.Nodes = append(none.Nodes, api.Node{Subregion: n, State: api.StateUnknown, Reason: "no control process of its shard answered"})
+const surveyPath = shardPrefix + "survey"
+
+// surveyForControl is a gateway's side of askGatewayForSurvey.
+func (s *Server) surveyForControl(c *call) error {
+	var q surveyQuery
+	if err := c.readJSON(maxRevisions, &q); err != nil {
+		return err
 	}
-	for _, index := range s.Plan.ReplicasOf(share.Shard) {
-		state := unanswered(index)
-		if refusal := asProblem(failure); refusal != nil {
-			state.State, state.Reason = api.ControlUnknown, "its shard has refused to say: "+refusal.Detail
+	if _, err := query.Subregions(s.Plan, q.Subregions); err != nil || len(q.Subregions) == 0 {
+		return problem(http.StatusServiceUnavailable, "%v runs under a plan that lacks some of these subregions", s.addr())
+	}
+	found, err := s.surveyOf(c, q)
+	if err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, &found)
+}
+
+// askGatewayForSurvey has only the shards nearby if no gateway answers.
+func (s *Server) askGatewayForSurvey(c *call, q surveyQuery) (found survey) {
+	ctx, cancel := context.WithTimeout(c.Context(), 3*s.peers.patience+storageTrips*s.fan.RoundTrip())
+	defer cancel()
+	body, _ := json.Marshal(q) // numbers cannot fail
+	reply, err := s.peers.clients().toGateways.Do(ctx, http.MethodPost, surveyPath+"?"+onBehalfOf(c.client), body)
+	if err == nil && client.Decode(reply.Body, &found) == nil {
+		return found
+	}
+	found = survey{Nodes: []api.Node{}, Behind: true}
+	for _, share := range query.Split(s.Plan, q.Subregions) {
+		part := s.unsurveyed(share, "no gateway answered", api.ControlUnknown)
+		if s.peers.isBeside(share.Shard) {
+			part = s.askForSurvey(c, surveyQuery{share.Subregions, q.Brief})
 		}
-		state.Shard, state.URL = share.Shard, s.peers.addressOf(index)
-		none.Controls = append(none.Controls, state)
+		found.Nodes, found.Controls = append(found.Nodes, part.Nodes...), append(found.Controls, part.Controls...)
+	}
+	for number, address := range s.peers.clients().config.Gateways {
+		found.Gateways = append(found.Gateways, api.Gateway{Gateway: number, URL: address, State: api.ControlIsDown, Reason: fmt.Sprintf("it does not answer %v", s.addr())})
+	}
+	return found
+}
+
+// unsurveyed stands for the survey of a shard that gave none.
+func (s *Server) unsurveyed(share query.ShardSplit, reason string, controls api.ControlState) (none survey) {
+	for _, n := range share.Subregions {
+		none.Nodes = append(none.Nodes, api.Node{Subregion: n, State: api.StateUnknown, Reason: reason})
+	}
+	for _, index := range s.Plan.ProcessesOf(share.Shard) {
+		none.Controls = append(none.Controls, api.Control{Control: index, Shard: share.Shard, URL: s.peers.addressOf(index), State: controls, Reason: reason})
 	}
 	return none
 }
 
 // withOwnView returns the surveyed control processes, and those that this one watches. Its own word counts for those.
+// A gateway's counts only for those that their shard has not heard, since a pulse says less than a shard does of itself.
 func (s *Server) withOwnView(surveyed []api.Control) []api.Control {
 	byIndex := map[int]api.Control{}
-	for _, c := range slices.Concat(surveyed, s.controlStates()) {
+	for _, c := range surveyed {
 		byIndex[c.Control] = c
+	}
+	for _, c := range s.controlStates() {
+		if !s.isGateway() || byIndex[c.Control].State == api.ControlUnknown || byIndex[c.Control].State == api.ControlIsDown {
+			byIndex[c.Control] = c
+		}
 	}
 	return slices.SortedFunc(maps.Values(byIndex), func(a, b api.Control) int { return cmp.Compare(a.Control, b.Control) })
 }

@@ -6,10 +6,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/release"
 	"example.com/levee/internal/proto/message"
 )
 
 func (s *Server) ownVitals() api.Vitals {
+	if s.isGateway() {
+		return api.Vitals{Version: release.Version()}
+	}
 	v := s.Node.Vitals(message.Addr{Role: message.Control, Index: s.Index})
 	v.Troubles |= api.TroubleCertificate.If(s.certificateDue.Load()) | api.TroubleWebhook.If(s.webhook.Active() && s.webhook.State().Failure != "")
 	v.Troubles |= api.TroubleKept.If(s.keeper.Behind())

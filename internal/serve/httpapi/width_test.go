@@ -28,6 +28,8 @@ type wide struct {
 	*world
 	// home is the shard in the middle, and at is its first process.
 	home, at int
+	// fronts take the calls of other processes.
+	fronts []*httptest.Server
 
 	mu sync.Mutex
 	// calls counts them by the distance of the called shard from home, and their names. callers has their connections.
@@ -39,10 +41,18 @@ type wide struct {
 	open, mostOpen atomic.Int64
 }
 
-func newWide(t *testing.T, shards int) *wide {
+func newWide(t *testing.T, shards int) *wide { return newWideWith(t, shards, nil) }
+
+// newWideWith is for a network that has gateways at some addresses. Its districts are the first three shards, and the rest but the last.
+func newWideWith(t *testing.T, shards int, gateways []string) *wide {
 	config := roster.DefaultConfig(start, shards*wideShardSize)
 	config.Sensors, config.ShardSize, config.Deadline = slices.Repeat([]int{2}, shards*wideShardSize), wideShardSize, 2*time.Second
 	config.Danger = []api.Rule{{Name: "high", Threshold: api.Threshold{Above: new(100.0)}}}
+	if config.Gateways = len(gateways); gateways != nil {
+		config.Districts = api.Districts{
+			{Name: "West", Subregions: api.Span(0, 3*wideShardSize-1)}, {Name: "East", Subregions: api.Span(3*wideShardSize, (shards-1)*wideShardSize-1)},
+		}
+	}
 	w := &wide{home: shards / 2, at: shards / 2 * 2, calls: map[string]int{}, callers: map[string]bool{}}
 	var urls []string
 	for control := range 2 * shards {
@@ -50,9 +60,9 @@ func newWide(t *testing.T, shards int) *wide {
 		web.Config.ConnState = w.track
 		web.Start()
 		t.Cleanup(web.Close)
-		urls = append(urls, web.URL)
+		urls, w.fronts = append(urls, web.URL), append(w.fronts, web)
 	}
-	w.world = newWorldWith(t, config, 0, func(o *Options) { o.Controls = urls })
+	w.world = newWorldWith(t, config, 0, func(o *Options) { o.Controls, o.Gateways = urls, func() []string { return gateways } })
 	for _, s := range w.servers {
 		s.peers.patience = time.Hour // so a call that hangs would hold its request up for good
 		t.Cleanup(func() { s.keeper.Close(0) })
@@ -90,6 +100,11 @@ func (w *wide) track(_ net.Conn, state http.ConnState) {
 		w.open.Add(-1)
 	default:
 	}
+}
+
+func (w *wide) kill(control int) {
+	w.world.kill(control)
+	w.fronts[control].CloseClientConnections()
 }
 
 func (w *wide) hangFrom(distance int) {

@@ -127,7 +127,7 @@ func (n *Node) readClock(wall roster.Time) {
 // Clock says whether the wall clock, which reads as given, can be relied on.
 // If it is wrong, by is about how far it is ahead.
 func (n *Node) Clock(wall roster.Time) (_ clock.Verdict, by time.Duration) {
-	if at := roster.Time(n.clock.inStepAt.Load()); at != 0 && wall.Sub(at).Abs() <= clock.Tolerance {
+	if n.SurelyInStep(wall) {
 		return clock.InStep, 0
 	}
 	n.lock(wall)
@@ -136,6 +136,12 @@ func (n *Node) Clock(wall roster.Time) (_ clock.Verdict, by time.Duration) {
 		return verdict, 0
 	}
 	return n.clock.Verdict(), n.clock.Offset()
+}
+
+// SurelyInStep reports whether the wall clock, which reads as given, has just been found in step. It takes no lock.
+func (n *Node) SurelyInStep(wall roster.Time) bool {
+	at := roster.Time(n.clock.inStepAt.Load())
+	return at != 0 && wall.Sub(at).Abs() <= clock.Tolerance
 }
 
 // ClockConfirmed is the keeper's Confirmed.

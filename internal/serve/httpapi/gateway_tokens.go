@@ -1,0 +1,100 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/levee/client"
+	"example.com/levee/internal/gateway"
+	"example.com/levee/internal/platform/bell"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
+)
+
+// A gateway judges tokens by its own copy of the revisions. The process that makes a revision gives it to every gateway
+// before it replies, and a gateway that it could not reach sees it in the next pulse of any process that has it.
+
+// witnesses is how many control processes a gateway asks at once whether it has all the revisions.
+const witnesses = 3
+
+// checkAtGateway is checkAfterAbsence for a gateway. After a start or a pause it takes no token until a control process has brought it up to date.
+func (s *Server) checkAtGateway(c *call) error {
+	a, came := &s.absences, time.Now()
+	if a.heard.Load() < s.absent() {
+		a.asking.Lock()
+		if absent := s.absent(); a.heard.Load() < absent && a.lastAsked.Before(came) {
+			if s.vouched(context.WithoutCancel(c.Context())) {
+				a.heard.Store(absent)
+			}
+			a.lastAsked = time.Now()
+		}
+		a.asking.Unlock()
+	}
+	if err := s.checkAgain(c); err != nil || a.heard.Load() >= s.absent() {
+		return err
+	}
+	return problem(http.StatusServiceUnavailable, "%v has just started or was stalled, and has yet to hear whether the token has been revoked: ask another server", s.addr())
+}
+
+// vouched reports whether a process that has caught up has no revision that this one then lacks. A control
+// process asks those nearby, and a gateway the fittest few.
+func (s *Server) vouched(ctx context.Context) bool {
+	if !s.isGateway() {
+		return s.revisionSync.vouchedBy(ctx, s.peers.near())
+	}
+	states := slices.DeleteFunc(s.fan.States(), func(state gateway.State) bool { return !state.Heard || state.Rank >= message.Asleep })
+	slices.SortStableFunc(states, func(a, b gateway.State) int { return cmp.Compare(a.Rank, b.Rank) })
+	var fittest []int
+	for _, state := range states[:min(witnesses, len(states))] {
+		fittest = append(fittest, state.Control)
+	}
+	return s.revisionSync.vouchedBy(ctx, fittest)
+}
+
+// A process whose pass is from before a rekey is refused, and a gateway has no other link by which to hear of the rekey.
+// So such a pass is still good for one thing: to be told the rekeys and moves.
+
+const reissuesPath = shardPrefix + "reissues"
+
+// tellReissues serves a gateway whose own keys are still good.
+func (s *Server) tellReissues(c *call) error {
+	state := s.Revisions.State()
+	permit, genuine := s.peerTokens.open(tokenOf(c.Request))
+	if !genuine || permit.Who.Role != message.Gateway || permit.Generation < state.Generation(permit.Who.Process()) {
+		return c.unauthorized()
+	}
+	return c.writeJSON(http.StatusOK, state.Reissues())
+}
+
+// seekReissues asks the control processes in turn while the gateway reaches none, until ctx ends.
+func (s *Server) seekReissues(ctx context.Context) {
+	for turn, all := 0, s.peers.others(); ; turn++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-bell.Next(askReplicaEvery):
+		}
+		if !s.view.reachesShard.Load() {
+			s.askForReissues(ctx, all[turn%len(all)])
+		}
+	}
+}
+
+func (s *Server) askForReissues(ctx context.Context, index int) {
+	ctx, cancel := context.WithTimeout(ctx, s.peers.patience)
+	defer cancel()
+	var reissues []revision.Signed
+	reply, err := s.peers.clients().of(index).Do(ctx, http.MethodGet, reissuesPath, nil)
+	if err == nil {
+		err = client.Decode(reply.Body, &reissues)
+	}
+	if err == nil {
+		err = s.revisionSync.add(reissues)
+	}
+	if err != nil {
+		s.Log.Debug("cannot learn of rekeys", "from", index, "error", err)
+	}
+}
