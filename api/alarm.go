@@ -224,13 +224,16 @@ const (
 	ControlNotReady ControlState = "not-ready"
 	ControlIsDown   ControlState = "down"
 	ControlUnknown  ControlState = "unknown"
+	// ControlAsleep is a standby that answers, and is not needed.
+	ControlAsleep ControlState = "asleep"
 )
 
-// Control is a control process as another sees it. Reason explains any state but up.
+// Control is a control process as another sees it. Reason explains any state but up and asleep.
 type Control struct {
 	Control int `json:"control"`
-	// Shard is the one that it is a replica of.
-	Shard int `json:"shard"`
+	// Shard is the one that it is a replica of, or the Standby of.
+	Shard   int  `json:"shard"`
+	Standby bool `json:"standby,omitempty"`
 	// URL is where its API is, if that is known.
 	URL    string       `json:"url,omitempty"`
 	State  ControlState `json:"state"`

@@ -24,4 +24,6 @@ func (n *Node) NeedsAttention(subregions int) bool {
 }
 
 // NeedsAttention reports whether anything is wrong with a control process.
-func (c *Control) NeedsAttention() bool { return c.State != ControlUp || c.Troubles != 0 }
+func (c *Control) NeedsAttention() bool {
+	return c.State != ControlUp && c.State != ControlAsleep || c.Troubles != 0
+}

@@ -1338,6 +1338,8 @@ components:
         districts: {type: array, items: {$ref: "#/components/schemas/District"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         controls: {type: array, items: {$ref: "#/components/schemas/Control"}}
+        on_standby: {type: array, items: {type: integer}, description: The shards whose standbys are awake.}
+        no_standby_left: {type: array, items: {type: integer}, description: "Those, and the shards whose standbys are down."}
         webhook: {$ref: "#/components/schemas/Webhook"}
         by_district: {type: array, items: {$ref: "#/components/schemas/DistrictStatus"}, description: Only in the short form.}
         control_states: {type: object, additionalProperties: {type: integer}, description: "Only in the short form: the control processes, counted by state."}
@@ -1807,9 +1809,10 @@ components:
       required: [control, shard, state]
       properties:
         control: {type: integer}
-        shard: {type: integer, description: The one that it is a replica of.}
+        shard: {type: integer, description: "The one that it is a replica of, or the standby of."}
+        standby: {type: boolean}
         url: {type: string, description: Where its API is.}
-        state: {type: string, enum: [up, not-ready, down, unknown]}
+        state: {type: string, enum: [up, not-ready, down, unknown, asleep], description: Only a standby is ever asleep.}
         reason: {type: string}
         troubles: *troubles
     Webhook:

@@ -45,6 +45,9 @@ type Status struct {
 	Controls []Control `json:"controls"`
 	// Gateways has them all, unless a control process has answered about its own shard and those beside it.
 	Gateways []Gateway `json:"gateways,omitempty"`
+	// OnStandby lists the shards of the network whose standbys are awake. NoStandbyLeft adds those, among the shards of Controls, whose standbys are down.
+	OnStandby     []int `json:"on_standby,omitempty"`
+	NoStandbyLeft []int `json:"no_standby_left,omitempty"`
 	// Webhook is nil if there is none.
 	Webhook *Webhook `json:"webhook,omitempty"`
 

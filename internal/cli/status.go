@@ -57,16 +57,36 @@ func statusCommand() *cobra.Command {
 }
 
 func printControls(out io.Writer, status *api.Status) {
-	unwell := slices.DeleteFunc(slices.Clone(status.Controls), func(c api.Control) bool { return c.State == api.ControlUp })
-	fmt.Fprintf(out, "control    %d of %d up\n", len(status.Controls)-len(unwell), len(status.Controls))
+	replicas := slices.DeleteFunc(slices.Clone(status.Controls), func(c api.Control) bool { return c.Standby })
+	unwell := slices.DeleteFunc(slices.Clone(replicas), func(c api.Control) bool { return c.State == api.ControlUp })
+	fmt.Fprintf(out, "control    %d of %d up\n", len(replicas)-len(unwell), len(replicas))
 	for _, c := range unwell {
 		fmt.Fprintf(out, "           control %d is %s: %s\n", c.Control, c.State, plain(c.Reason))
 	}
 	fmt.Fprintf(out, "           control %d runs %s, with %s free\n", status.Control, plain(status.Version), diskFree(status.Vitals))
+	printStandbys(out, status)
 	if w := status.Webhook; w != nil {
 		fmt.Fprintf(out, "webhook    %s waiting, %d refused\n", count(w.Waiting, "event"), w.Refused)
 		if w.Failure != "" {
 			fmt.Fprintf(out, "           the last attempt failed: %s\n", plain(w.Failure))
+		}
+	}
+}
+
+func printStandbys(out io.Writer, status *api.Status) {
+	standbys := slices.DeleteFunc(slices.Clone(status.Controls), func(c api.Control) bool { return !c.Standby })
+	others := slices.DeleteFunc(slices.Clone(standbys), func(c api.Control) bool { return c.State == api.ControlAsleep })
+	if len(standbys) > 0 {
+		fmt.Fprintf(out, "standby    %d of %d asleep\n", len(standbys)-len(others), len(standbys))
+	}
+	for _, c := range others {
+		switch {
+		case c.State == api.ControlUp:
+			fmt.Fprintf(out, "           shard %d is on its standby, control %d, and has no other left\n", c.Shard, c.Control)
+		case slices.Contains(status.NoStandbyLeft, c.Shard):
+			fmt.Fprintf(out, "           shard %d has no standby left, and control %d is %s: %s\n", c.Shard, c.Control, c.State, plain(c.Reason))
+		default:
+			fmt.Fprintf(out, "           control %d, the standby of shard %d, is %s: %s\n", c.Control, c.Shard, c.State, plain(c.Reason))
 		}
 	}
 }

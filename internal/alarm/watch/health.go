@@ -157,6 +157,8 @@ func (w *Watcher) WatchControl(index int, answers bool) {
 				index, site, api.Span(owned.First, owned.Last), w.index)
 		} else if w.process.Isolated() {
 			reason += fmt.Sprintf(" Or else control %d is, which says so: it cannot reach most of its storage nodes either.", w.index)
+		} else {
+			reason += w.onStandby(index)
 		}
 		w.office.Raise(keeper, alarm.Finding{Kind: api.ControlDown, Cause: who, Process: who, Reason: reason})
 		if keeper.Alarms.Overruled(api.ControlDown, who) <= w.clock.Date().Add(-watched.SettleAfter) {

@@ -18,8 +18,17 @@ func (w *Watcher) WatchShift(well int) {
 		return
 	}
 	owned := w.layout.Owned
-	w.office.Raise(w.layout.Keeper(), alarm.Finding{Kind: api.ControlDown, Cause: shiftCause, Process: message.ControlAddr(w.index).String(), Reason: fmt.Sprintf(
-		"Subregions %v are on their standby, control %d, and have no other left. Bring back or replace their replicas.", api.Span(owned.First, owned.Last), w.index)})
+	w.office.Raise(w.layout.Keeper(), alarm.Finding{Kind: api.ControlDown, Cause: shiftCause, Process: message.ControlAddr(w.index).String(),
+		Reason: fmt.Sprintf("Subregions %v have lost their replicas.%s", api.Span(owned.First, owned.Last), w.onStandby(w.index))})
+}
+
+// onStandby returns a sentence to follow the news that a control process is out, if its shard is on its standby.
+func (w *Watcher) onStandby(control int) string {
+	standby, found := w.plan.StandbyOf(w.plan.Serves(control))
+	if !found || !w.revisions.State().OnStandby(w.plan.Serves(control)) {
+		return ""
+	}
+	return fmt.Sprintf(" The shard is on its standby, control %d, and has no other left.", standby)
 }
 
 // everServing returns the control processes that may have raised the shard's alarms.

@@ -228,7 +228,7 @@ func (t *trial) slot(e truth.Event) roster.Slot {
 // answerAlarms has the operator acknowledge every alarm, and clear those of misbehaviour if told to.
 func (t *trial) answerAlarms(clearing bool) {
 	actions := map[string]string{}
-	for replica := range t.Plan.Replicas {
+	for replica := range t.Views() {
 		o, _ := t.Observe(replica)
 		for _, a := range o.Alarms {
 			if clearing && a.Kind == api.Misbehaviour {

@@ -10,6 +10,12 @@ type Standby struct {
 // OnStandby reports whether a shard's standby has woken, and has not gone back to sleep since.
 func (s *State) OnStandby(shard int) bool { return s.onStandby[shard] }
 
+// EverOnStandby reports whether it has ever woken.
+func (s *State) EverOnStandby(shard int) bool {
+	_, recorded := s.onStandby[shard]
+	return recorded
+}
+
 func (s *State) applyStandby(change *Standby) {
 	if s.onStandby == nil {
 		s.onStandby = map[int]bool{}

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/shard/control"
+	"example.com/levee/internal/world/scenario"
 )
 
 // SendTo is Send for a client that stays with one control process.
@@ -47,3 +49,14 @@ func (s *Simulation) JudgedAt(c, subregion int, until time.Duration) control.Jud
 	h := s.controls[c]
 	return h.control.JudgedIn(h.time(), []int{subregion}, Start, Start.Add(until))[0]
 }
+
+// RecordsInDoubt returns the subregions of which a control process would mark a list.
+func (s *Simulation) RecordsInDoubt(c int) []int {
+	return s.controls[c].control.RecordsInDoubt(slices.Collect(s.Plan.Owned(c).All))
+}
+
+// StandbysDialled returns those with which a storage node keeps a link.
+func (s *Simulation) StandbysDialled(n int) []int { return s.storage[n].standbys }
+
+// Suffer brings a fault about now.
+func (s *Simulation) Suffer(f scenario.Fault) { s.apply(f) }

@@ -66,9 +66,9 @@ func (s *Simulation) watchReplicas() {
 
 // look shows the checker what one replica of each shard shows an operator.
 func (s *Simulation) look() {
-	first := int(s.Elapsed() / observeEvery)
-	for i := range s.signed.Replicas {
-		if o, ok := s.Observe((first + i) % s.signed.Replicas); ok {
+	first, views := int(s.Elapsed()/observeEvery), s.Views()
+	for i := range views {
+		if o, ok := s.Observe((first + i) % views); ok {
 			if s.options.Observation != nil {
 				s.options.Observation(o)
 			}
@@ -83,12 +83,13 @@ func (s *Simulation) look() {
 
 // Observe returns the alarms, actions and nodes as the given replica of each
 // shard has them. It fails if one of those processes is not serving.
+// The number after the last replica's stands for each shard's standby, or its first replica where that is not serving.
 func (s *Simulation) Observe(replica int) (loadgen.Observation, bool) {
 	o := loadgen.Observation{At: s.now, Control: replica}
 	var episodes []alarm.Episode
 	for shard := range s.signed.Shards() {
 		h := s.controls[s.signed.ReplicasOf(shard)[replica%s.signed.Replicas]]
-		if !h.serving() && s.standbyOf(shard) != nil {
+		if replica == s.signed.Replicas && s.standbyOf(shard) != nil {
 			h = s.standbyOf(shard)
 		}
 		if !h.serving() || h.plan.Subregions() < s.signed.Subregions() {
@@ -125,7 +126,7 @@ func (s *Simulation) alarmsOf(replica int, episodes []alarm.Episode) []api.Alarm
 
 // observedAs reports whether a control process is one of those that Observe asks for a replica.
 func (s *Simulation) observedAs(replica, control int) bool {
-	return !s.signed.HasControl(control) || slices.Index(s.signed.ReplicasOf(s.signed.Serves(control)), control) == replica
+	return !s.signed.HasControl(control) || s.signed.Rank(control) == replica
 }
 
 func (s *Simulation) owns(control, subregion int) bool {

@@ -58,6 +58,14 @@ func (s *Simulation) standbyOf(shard int) *controlHost {
 	return nil
 }
 
+// Views returns how many numbers Observe takes: one for each replica, and one more while a standby is serving.
+func (s *Simulation) Views() int {
+	if slices.ContainsFunc(s.signed.Standbys(), func(c int) bool { return s.controls[c].serving() }) {
+		return s.signed.Replicas + 1
+	}
+	return s.signed.Replicas
+}
+
 // Awake returns the standbys that are running, and not asleep.
 func (s *Simulation) Awake() []int {
 	return slices.DeleteFunc(s.signed.Standbys(), func(c int) bool { return !s.controls[c].running || s.controls[c].control.Asleep() })

@@ -37,8 +37,8 @@ func (s *Server) watchesOver(c *call, subregions []int) []handover.Watch {
 	var watches []handover.Watch
 	others, states := s.peers.others(), s.peers.states.all()
 	for _, sh := range query.Split(s.Plan, subregions) {
-		replicas := s.Plan.ReplicasOf(sh.Shard)
-		w := handover.Watch{Subregions: sh.Subregions, Replicas: make([]handover.Attendance, len(replicas)), Removed: s.Plan.EverIn(sh.Shard)[len(replicas):]}
+		replicas, former := s.onDuty(sh.Shard)
+		w := handover.Watch{Subregions: sh.Subregions, Replicas: make([]handover.Attendance, len(replicas)), Removed: former}
 		for i, index := range replicas {
 			r := &w.Replicas[i]
 			switch r.Control = index; {

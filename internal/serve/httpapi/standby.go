@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/platform/bell"
 )
 
@@ -34,7 +35,37 @@ func (s *Server) sleeps(index int) bool {
 	return s.Plan.IsStandby(index) && !s.Revisions.State().OnStandby(s.Plan.Serves(index))
 }
 
-// awaitRelief has a standby go back to sleep, which empties its store. The node sees to its records, and this to the kept answers.
+// onDuty returns the processes that watch a shard now, and those that once did. A standby that sleeps again has no record of its shift.
+func (s *Server) onDuty(shard int) (present, former []int) {
+	former = s.Plan.EverIn(shard)[s.Plan.Replicas:]
+	if standby, found := s.Plan.StandbyOf(shard); found && s.sleeps(standby) && s.Revisions.State().EverOnStandby(shard) {
+		former = append(former, standby)
+	}
+	return slices.DeleteFunc(slices.Clone(s.Plan.ProcessesOf(shard)), s.sleeps), former
+}
+
+// describeStandbys adds to a status that has its control processes.
+func (s *Server) describeStandbys(status *api.Status) {
+	for shard, standby := range s.Plan.Standbys() {
+		i := slices.IndexFunc(status.Controls, func(c api.Control) bool { return c.Control == standby })
+		awake, down := !s.sleeps(standby), i >= 0 && status.Controls[i].State == api.ControlIsDown
+		if awake {
+			status.OnStandby = append(status.OnStandby, shard)
+		}
+		if awake || down {
+			status.NoStandbyLeft = append(status.NoStandbyLeft, shard)
+		}
+		if i < 0 {
+			continue
+		}
+		c := &status.Controls[i]
+		if c.Standby = true; !awake && c.State == api.ControlNotReady {
+			c.State, c.Reason = api.ControlAsleep, ""
+		}
+	}
+}
+
+// awaitRelief has a standby go back to sleep, which empties its store. The node sees to its records, and this to the kept answers and the posts.
 func (s *Server) awaitRelief(ctx context.Context) {
 	lacksKept := func(replica int) bool { return !s.keeper.LevelWith(ctx, replica) }
 	for s.Plan.IsStandby(s.Index) {
@@ -43,7 +74,7 @@ func (s *Server) awaitRelief(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if s.Node.Relieved() && !slices.ContainsFunc(s.Plan.ReplicasOf(s.shard), lacksKept) {
+		if s.Node.Relieved() && s.webhook.Idle() && !slices.ContainsFunc(s.Plan.ReplicasOf(s.shard), lacksKept) {
 			s.Node.GoToSleep(s.Now())
 			s.Wake()
 		}

@@ -46,6 +46,7 @@ func (s *Server) status(c *call) error {
 	for kind := range roster.Kind(roster.Kinds) {
 		status.Limits[kind.String()] = plan.Scales[kind].Normal.Limits()
 	}
+	s.describeStandbys(&status)
 	if status.Edition = plan.InForce().Edition(); brief || params.Has("only") {
 		status.Stretches, status.Districts = api.Stretches{}, api.Districts{}
 	}

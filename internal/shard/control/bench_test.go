@@ -142,7 +142,7 @@ func (b *bench) start(who message.Addr, d *disk.Memory) {
 			own.Signer = signer
 		}
 		node, err = storage.Open(b.now, storage.Options{Plan: b.plan, Index: who.Index, Keys: own, Revisions: b.book,
-			Public: b.public(), Incarnation: b.starts, Disk: d, Out: outlet{b, who},
+			Public: b.public(), Incarnation: b.starts, Disk: d, Out: outlet{b, who}, DialStandbys: func([]int) {},
 			Air: func(_ roster.Time, receipts []report.Receipt) {
 				for _, r := range receipts {
 					if r.Wait { // it is neither a receipt nor a note of custody
@@ -179,7 +179,7 @@ func (b *bench) connect(who message.Addr) {
 
 func (b *bench) dials(from, to message.Addr) bool {
 	if from.Role == message.Storage {
-		return slices.Contains(message.Controls(b.plan.ControlsOf(from.Index)), to)
+		return slices.Contains(message.Controls(append(b.plan.ControlsOf(from.Index), b.plan.StandbysOf(from.Index)...)), to)
 	}
 	return slices.Contains(message.Controls(b.plan.LinkedTo(from.Index)), to)
 }
