@@ -65,7 +65,7 @@ func TestDistrictsAreRedrawnOnARunningNetwork(t *testing.T) {
 	says(2, "would have no subregions left", "districts", "set", "West=0-1")
 	says(2, "is missing from the list", "settings", "set", "layout.districts=[{name: West, subregions: 0-3}]")
 	says(2, `no district is named "North"`, "tokens", "add", "kim", "--district", "North")
-	says(0, "12 reporting sensors", "sensors", "--state", "reporting", "--district", "weir")
+	says(0, "4 spare sensors", "sensors", "--state", "spare", "--district", "weir")
 
 	says(0, "(none) 0,3", "districts", "remove", "West")
 	says(0, "(none) 0,3", "districts", "remove", "West")

@@ -31,6 +31,9 @@ type Change struct {
 	rank api.Time
 }
 
+// Redraws reports whether it is a redrawing, and not a list.
+func (c Change) Redraws() bool { return c.rules == nil }
+
 // Changes returns them all, in order.
 func Changes(plan *roster.Plan, state *revision.State) (all []Change) {
 	for applied, rules := range state.RuleChanges() {
@@ -50,7 +53,7 @@ func Changes(plan *roster.Plan, state *revision.State) (all []Change) {
 func (b *Book) After(plan *roster.Plan, c Change) (_ *Book, err error) {
 	network, own := cmp.Or(b.network, b), maps.Clone(b.own)
 	switch {
-	case c.rules == nil:
+	case c.Redraws():
 	case c.rules.District.None():
 		if network, err = Read(plan, c.rules, roster.TimeOf(c.Applied.At.UTC())); err != nil {
 			return nil, err

@@ -43,7 +43,7 @@ func (b *rulebook) follow() {
 	inForce := b.plan.InForce()
 	for _, change := range danger.Changes(inForce, state) {
 		applied := change.Applied
-		if applied.What == api.VerbRules {
+		if !change.Redraws() {
 			b.unreadable = ""
 		}
 		if next < len(b.editions) && b.editions[next].applied == applied {
