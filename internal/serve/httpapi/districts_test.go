@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strings"
@@ -21,6 +22,23 @@ func newDistrictWorld(t *testing.T) *world {
 	config := worldConfig(2)
 	config.Districts = api.Districts{{Name: "West", Subregions: api.Span(0, 2)}, {Name: "Mid", Subregions: api.Span(3, 6)}}
 	return newWorldWith(t, config, settled)
+}
+
+// addGateway starts one, and returns the number under which requestAt reaches it.
+func (w *world) addGateway(t *testing.T) int {
+	t.Helper()
+	web, o := httptest.NewUnstartedServer(nil), w.servers[0].Options
+	o.Plan, o.Index, o.Node, o.Revisions = w.plan, 0, nil, newBook()
+	o.Gateways = func() []string { return []string{"http://" + web.Listener.Addr().String()} }
+	gateway := must(NewGateway(o))
+	web.Config.Handler = gateway
+	web.Start()
+	t.Cleanup(web.Close)
+	t.Cleanup(gateway.Close)
+	inBackground(t, gateway.watchNetwork)
+	w.eventually("the gateway is ready", gateway.Ready)
+	w.web = append(w.web, web)
+	return len(w.web) - 1
 }
 
 func (w *world) deskToken(district string) string {
@@ -105,6 +123,7 @@ func TestADistrictsTokenChangesNothingElsewhere(t *testing.T) {
 	t.Parallel()
 	w := newDistrictWorld(t)
 	tokens := map[string]string{"West": w.deskToken("west"), "Mid": w.deskToken("Mid")}
+	gateway := w.addGateway(t)
 	classified, before := deskAttempts(w), w.changeable()
 	for _, r := range slices.Concat(routes, privateRoutes) {
 		refused := classified[r.path].outside
@@ -118,7 +137,7 @@ func TestADistrictsTokenChangesNothingElsewhere(t *testing.T) {
 		for control := range w.web {
 			for _, a := range refused {
 				if reply, body := w.requestAt(control, r.method, a.path, tokens["West"], a.body); reply.StatusCode != http.StatusForbidden || !strings.Contains(body, "district West") {
-					t.Errorf("control %d, %s %.100s: %s %s", control, a.path, a.body, reply.Status, body)
+					t.Errorf("server %d, %s %.100s: %s %s", control, a.path, a.body, reply.Status, body)
 				}
 			}
 		}
@@ -130,7 +149,7 @@ func TestADistrictsTokenChangesNothingElsewhere(t *testing.T) {
 	}
 	for _, r := range routes {
 		for district, a := range classified[r.path].inside {
-			if reply, body := w.requestAt(2, r.method, a.path, tokens[district], a.body); reply.StatusCode != http.StatusOK {
+			if reply, body := w.requestAt(gateway, r.method, a.path, tokens[district], a.body); reply.StatusCode != http.StatusOK {
 				t.Errorf("in %s, %s %.100s: %s %s", district, a.path, a.body, reply.Status, body)
 			}
 		}
