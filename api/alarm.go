@@ -47,7 +47,7 @@ type Alarm struct {
 	Opened    Time     `json:"opened"`
 	// Raised is when the alarm last asked for attention: it opened, spread, grew or reminded.
 	Raised Time `json:"raised"`
-	// Asks is opaque, and names for Shown the asks that the list has.
+	// Asks is opaque, and names for Shown the cells as they are listed.
 	Asks     string   `json:"asks,omitempty"`
 	Closed   *Time    `json:"closed"`
 	Suspects []string `json:"suspects"`
@@ -65,7 +65,7 @@ type Alarm struct {
 	// anything that none has covered. Acknowledgements has them all, oldest first.
 	Acknowledged     *Action  `json:"acknowledged"`
 	Acknowledgements []Action `json:"acknowledgements"`
-	// Includes has the id of any alarm that has merged into this one.
+	// Includes has its other ids. Two replicas may have opened it under two, and earlier releases merged alarms.
 	Includes []string `json:"includes,omitempty"`
 	Severity
 	Whereabouts
@@ -76,7 +76,7 @@ type CellRun struct {
 	KM KMRange `json:"km"`
 	// Level is a danger's. It is empty for cells that have closed, which are listed only while they ask.
 	Level Level `json:"level,omitempty"`
-	// Step counts the halves of a danger's limit by which three sensors have passed that, or the quarters of the sensors that are silent.
+	// Step counts the halves of a danger's limit by which three sensors have passed that, or its silent sensors in threes.
 	Step int `json:"step"`
 	// Asks says that no acknowledgement covers them.
 	Asks bool `json:"asks,omitempty"`

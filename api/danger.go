@@ -186,7 +186,7 @@ type Severity struct {
 	Level Level    `json:"level,omitempty"`
 	Rules []string `json:"rules,omitempty"`
 	Peak  *Peak    `json:"peak,omitempty"`
-	// Why is a sentence that says why the alarm last asked for attention. Unless it is only that a rule is met, the Reason has it too.
+	// Why is a sentence that says why the alarm last asked for attention.
 	Why string `json:"why,omitempty"`
 	// Rate is the worst of the rates that were last recorded for its places, and Fastest the steepest rise that
 	// was ever recorded. Both are in the unit of the Peak. Rise is the figure of that steepest rise, with no time.

@@ -1575,7 +1575,7 @@ components:
         processes: {type: array, items: {type: string, example: control 1}, description: "Control processes in trouble, likewise."}
         affected: {type: array, items: {type: integer}, description: Every subregion that the alarm has covered.}
         opened: {$ref: "#/components/schemas/Time"}
-        raised: {type: string, format: date-time, description: "When it last opened, spread or grew."}
+        raised: {type: string, format: date-time, description: "When it last opened, spread, grew or reminded."}
         closed: {type: string, format: date-time, nullable: true}
         suspects: {type: array, items: {type: string, example: sensor 8123}}
         proven: {type: array, items: {type: string, example: storage 2}}
@@ -1598,7 +1598,7 @@ components:
             properties:
               km: {type: object, required: [from, to], properties: {from: {type: number}, to: {type: number}}}
               level: {allOf: [{$ref: "#/components/schemas/Level"}], description: "A danger's. Cells that have closed have none, and are listed only while they ask."}
-              step: {type: integer, description: "The halves of a danger's limit by which three sensors have passed that, or the quarters of the sensors that are silent."}
+              step: {type: integer, description: "The halves of a danger's limit by which three sensors have passed that, or its silent sensors in threes."}
               asks: {type: boolean, description: No acknowledgement covers them.}
               unplaced: {type: boolean, description: "The entry is whole subregions, in which the trouble may lie anywhere."}
         acknowledged:
@@ -1609,11 +1609,11 @@ components:
           properties: *actionProperties
         acknowledgements: {type: array, items: {$ref: "#/components/schemas/Action"}}
         includes:
-          description: The ids that parts of this incident had, or would have had, as alarms of their own.
+          description: Its other ids, which also work. Two replicas may have opened it under two, and earlier releases merged alarms.
           type: array
           items: {type: string}
         stretches: {type: array, items: {type: string}, description: The named stretches that hold any of its `subregions`.}
-        asks: {type: string, description: "Opaque. Copy it into an action's `shown`. A webhook's event lacks it."}
+        asks: {type: string, description: "Opaque. It names the cells as they are listed. Copy it into an action's `shown`. A webhook's event lacks it."}
         partly_in: {type: array, items: {type: string}, description: Those of its `stretches` that hold only some of them.}
         km:
           description: The length of levee, if more is known than the subregions.
@@ -1623,7 +1623,7 @@ components:
         level: {allOf: [{$ref: "#/components/schemas/Level"}], description: "Only a danger has this and what follows. It is the level that stands; once closed, the gravest."}
         rules: {type: array, items: {type: string}, description: "The names of the rules that stand; once closed, all that did."}
         peak: {$ref: "#/components/schemas/Peak"}
-        why: {type: string, description: "A sentence that says why it last asked for attention. The reason has it too, unless it is only that a rule is met."}
+        why: {type: string, description: "A sentence that says why it last asked for attention."}
         rate: {allOf: [{$ref: "#/components/schemas/LocalRate"}], description: "While it stands, the worst of the rates that were last recorded for its places, in the peak's unit."}
         fastest: {allOf: [{$ref: "#/components/schemas/LocalRate"}], description: "The steepest rise that was recorded at any time, going by `per_minute` less `margin`."}
         rise: {type: number, description: "The figure of the steepest rise, without its time or margin. Show `rate` or `fastest` to people."}
@@ -1773,7 +1773,7 @@ components:
         edition: {type: integer, description: Counts the changes so far. It is lower at a process that has yet to take up the last.}
         retention: {type: string}
         seal_after: {type: string}
-        remind: {type: string, description: How long after its last ask a danger that is still met asks again.}
+        remind: {type: string, description: How often open dangers and silences ask again.}
         stretches: {type: array, items: {$ref: "#/components/schemas/Stretch"}}
         districts: {type: array, items: {$ref: "#/components/schemas/District"}}
         webhook: {type: boolean, description: Whether there is one. Its address may be a secret.}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -59,7 +60,8 @@ func TestAFloodInsideAnOutageReachesTheEngineer(t *testing.T) {
 	p.click("#act-confirm")
 	p.see("[data-kind=node-down]", "Acknowledged by Anna")
 	p.see("#unstored", "storage had yet to confirm it")
-	levee(t, 0, "alarms", "ack", "danger-5-1", "--comment", "patrol sent", "--dir", r.dir)
+	danger := regexp.MustCompile(`danger-\d+-\d+`).FindString(levee(t, 0, "alarms", "--open", "--dir", r.dir))
+	levee(t, 0, "alarms", "ack", danger, "--comment", "patrol sent", "--dir", r.dir)
 	p.see("[data-kind=danger]", "patrol sent")
 
 	// The repair comes once the window has passed over some of the outage.

@@ -15,7 +15,7 @@ import (
 
 func at(seconds int) roster.Time { return roster.Time(time.Duration(seconds) * time.Second) }
 
-// story is the events of a few subregions.
+// story is the events of a few subregions. They have no homes, so they are grouped as those of earlier releases are.
 type story map[int][]Event
 
 func (st story) raise(s, second int, f Finding) {
@@ -81,7 +81,7 @@ func TestReplicasAgreeWhateverOrderTheyLearnIn(t *testing.T) {
 	}
 }
 
-func TestOneIncidentIsOneAlarm(t *testing.T) {
+func TestNeighboursTroublesWereOneAlarm(t *testing.T) {
 	st := story{}
 	for s, second := range map[int]int{4: 10, 3: 20, 5: 30, 7: 40, 8: 61} {
 		st.raise(s, second, down(""))
@@ -99,7 +99,7 @@ func TestOneIncidentIsOneAlarm(t *testing.T) {
 	}
 }
 
-func TestOneLostMachineIsOneAlarm(t *testing.T) {
+func TestOneLostMachineWasOneAlarm(t *testing.T) {
 	st := story{}
 	for s := 2; s < 200; s += 4 {
 		st.raise(s, 10+s%3, down(""))
@@ -110,7 +110,7 @@ func TestOneLostMachineIsOneAlarm(t *testing.T) {
 	}
 }
 
-func TestOneFullDiskIsOneAlarm(t *testing.T) {
+func TestOneFullDiskWasOneAlarm(t *testing.T) {
 	st := story{}
 	for s := 2; s < 200; s += 4 {
 		st.raise(s, 10+s%3, Finding{Kind: api.Disk})
@@ -126,7 +126,7 @@ func TestAnAlarmThatSpreadsAsksAgainAndTellsThePresent(t *testing.T) {
 		t.Fatalf("got %+v", a)
 	}
 	st.raise(15, 30, down("15 is down."))
-	if a := st.only(t); a.Acknowledged != nil || len(a.Acknowledgements) != 1 || a.Raised != at(30).Stamp() || !strings.Contains(a.Reason, "15 is down") {
+	if a := st.only(t); a.Acknowledged != nil || len(a.Acknowledgements) != 1 || a.Raised != at(30).Stamp() || !strings.Contains(a.Reason+a.Detail, "15 is down") {
 		t.Fatalf("after spreading: %+v", a)
 	}
 	st.ack(40, "ben")
@@ -140,25 +140,6 @@ func TestAnAlarmThatSpreadsAsksAgainAndTellsThePresent(t *testing.T) {
 	}
 }
 
-func TestOnlyMarkedGrowthAsksAgain(t *testing.T) {
-	for _, tc := range []struct {
-		sizes []int
-		asks  bool
-	}{
-		{[]int{3, 143}, true}, {[]int{60, 60}, false}, {[]int{60, 65, 70}, false}, {[]int{60, 70, 76}, true}, {[]int{60, 4}, false}, {[]int{60, 4, 50}, true},
-	} {
-		st := story{}
-		st.raise(1, 10, silence(tc.sizes[0]))
-		st.ack(20, "ana")
-		for i, size := range tc.sizes[1:] {
-			st.raise(1, 30+i, silence(size))
-		}
-		if a := st.only(t); (a.Acknowledged == nil) != tc.asks {
-			t.Errorf("sizes %v: acknowledged is %v", tc.sizes, a.Acknowledged)
-		}
-	}
-}
-
 func TestAnAcknowledgementCoversOnlyWhatWasShown(t *testing.T) {
 	st := story{}
 	st.raise(1, 10, silence(5))
@@ -167,7 +148,7 @@ func TestAnAcknowledgementCoversOnlyWhatWasShown(t *testing.T) {
 	if st.only(t).Acknowledged == nil {
 		t.Fatal("the same trouble asks twice")
 	}
-	st.raise(1, 20, silence(140)) // and more, before the acknowledgement
+	st.raise(1, 20, Finding{Kind: api.Silence, Cells: "0..0.."}) // and more, before the acknowledgement
 	if st.only(t).Acknowledged != nil {
 		t.Fatal("what the operator never saw counts as acknowledged")
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm/danger"
+	"example.com/levee/internal/alarm/cell"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -21,18 +21,14 @@ type Measure struct {
 	Hold Hold      `cbor:",omitempty"`
 	// Rate is that of the Finding's worst place. Earlier releases recorded a Rise instead, with no time or margin.
 	Rate *api.LocalRate `cbor:",omitempty"`
-	// Stirring is the subregions, this one among them, that showed signs of the same flood.
-	Stirring roster.Span
+	// Stirring is the subregions that showed signs of the same flood. Only earlier releases recorded it.
+	Stirring roster.Span `cbor:",omitzero"`
 	// Rules is the highest revision.Rules.Edition that an earlier release had read, or 0 for the scenario's.
 	Rules uint64 `cbor:",omitempty"`
 	// Rule is the one that it was judged by. Earlier releases may have recorded none.
 	Rule *api.Threshold `cbor:",omitempty"`
 	// Unmet says that the rule was not met just then. The Raise only renews the words of one that has yet to end.
 	Unmet bool `cbor:",omitempty"`
-	// Speaks says that the alarm gives this Raise's words while it is the latest ask. Earlier releases' notices keep their words.
-	Speaks bool `cbor:",omitempty"`
-	// GoesOn says that a late danger has lasted until after its alarm last asked, so that its reminder is no part of one backlog.
-	GoesOn bool `cbor:",omitempty"`
 	// Unplaced says that some readings were carried out of an outage without their places, so the KM may be too wide.
 	Unplaced bool `cbor:",omitempty"`
 }
@@ -61,22 +57,6 @@ func DangerExtent(level api.Level, peak *api.Peak) Extent {
 	return e
 }
 
-// graverDanger reports whether a Raise calls for attention by its extent alone. Its Asks say whether it has
-// grown, but earlier releases left that to the peak, and their events must replay as they did.
-func (e *Episode) graverDanger(ev *Event) bool {
-	return ev.Level > e.DangerLevel() || len(e.Standing) == 0 || ev.Name == "" && markedlyHigher(ev.Size, e.lastAskLike(ev.peak()).Size)
-}
-
-// lastAskLike returns the latest ask about the measure and direction of a peak, or else the latest of all.
-func (e *Episode) lastAskLike(like *api.Peak) Ask {
-	for i := len(e.Events) - 1; i >= 0; i-- {
-		if ev := e.Events[i]; ev.Shows(0, like) && slices.ContainsFunc(e.Asks, func(a Ask) bool { return a.At == ev.At && a.Cause == ev.Cause }) {
-			return ev.ask()
-		}
-	}
-	return e.lastAsk()
-}
-
 // peak returns that of a danger's Raise, or nil.
 func (ev *Event) peak() *api.Peak {
 	if ev.Measure == nil {
@@ -98,7 +78,7 @@ func byGravity(a, b Finding) int {
 }
 
 // Peak returns the gravest that the episode has recorded, or nil.
-func (e *Episode) Peak() *api.Peak { return e.summary().peak }
+func (e *Episode) Peak() *api.Peak { return e.sum.peak }
 
 // Peak returns the gravest of any of the episodes, or nil.
 func (in Incident) Peak() (peak *api.Peak) {
@@ -110,9 +90,10 @@ func (in Incident) Peak() (peak *api.Peak) {
 	return peak
 }
 
-// Amendment returns the event that gives the episode a graver peak.
-func (e *Episode) Amendment(now roster.Time, m *Measure) *Event {
-	return &Event{At: now, Step: Amend, Finding: Finding{Kind: e.Kind}, Of: e.Opened, During: e.During, Measure: m}
+// Amendment returns the event that gives the episode a graver peak, or the steps of a finding's cells, or both.
+func (e *Episode) Amendment(now roster.Time, f Finding, m *Measure) *Event {
+	f.Kind = e.Kind
+	return &Event{At: now, Step: Amend, Finding: f, Of: e.Opened, During: e.During, Measure: m}
 }
 
 // LastRaise returns the latest Raise of a cause, or nil.
@@ -125,151 +106,108 @@ func (e *Episode) LastRaise(cause string) *Event {
 	return nil
 }
 
-// touched returns the subregions that the episode touches. A sudden flood meets a rule in one
-// subregion here and one there, and those are one alarm from the start if all between them were
-// stirring.
-func (e *Episode) touched() roster.Span {
-	if len(e.Events) > 0 && e.Events[0].Measure != nil {
-		return e.Events[0].Measure.Stirring
-	}
-	return roster.Span{First: e.Subregion, Last: e.Subregion}
-}
-
 // describeDanger fills in what a danger alarm says of the water, but for its history.
-func (in Incident) describeDanger(a *api.Alarm, w wording) {
-	var findings, speaking []Finding
+func (in Incident) describeDanger(a *api.Alarm) {
+	var speaking Finding
+	var speaker *Episode
 	for i := range in {
-		own := in[i].findings(a.Closed != nil)
-		findings = append(findings, own...)
-		if in[i].DangerLevel() > 0 {
-			own = []Finding{in[i].Newest()}
+		e := &in[i]
+		own := e.findings(a.Closed != nil)
+		for _, f := range own {
+			a.Rules = union(a.Rules, []string{cmp.Or(f.Name, f.Cause)})
 		}
-		speaking = append(speaking, own...)
-	}
-	a.Peak = in.Peak()
-	for _, f := range findings {
-		a.Rules = append(a.Rules, cmp.Or(f.Name, f.Cause))
-	}
-	slices.Reverse(speaking) // of equals, the latest speaks
-	gravest := slices.MaxFunc(speaking, byGravity)
-	a.Rules, a.Level, a.Reason = sortedSet(a.Rules), levels[gravest.Level], gravest.Reason
-	if a.Peak != nil {
-		a.Reason += " The peak is " + a.Peak.String() + "."
-		in.describeRates(a)
-	}
-	if in.describeLate(a); w == inFull {
-		a.Reason += in.latestAsk(gravest)
-	}
-	if a.Why = in.why(); a.Why != "" && a.Why != danger.FirstWhy {
-		a.Reason += " " + a.Why
-	}
-}
-
-// latestAsk returns the words of the latest ask, if that still stands and the finding which speaks for the alarm is of another
-// place or level. That may be an old one, which only silence holds open.
-func (in Incident) latestAsk(speaking Finding) string {
-	e := in.askedLast()
-	ask := e.lastAsk()
-	if e.Kind != api.Danger || ask.reminds() || e.standing(ask.Cause) < 0 || e.Newest() == speaking && ask.Level == speaking.Level {
-		return ""
-	}
-	for _, ev := range slices.Backward(e.Events) {
-		if ev.At < ask.At {
-			break
-		} else if ev.At == ask.At && ev.Step == Raise && ev.Cause == ask.Cause && ev.Measure != nil && ev.Measure.Speaks {
-			return fmt.Sprintf(" The latest ask is for km %v. %s", &ev.KM, ev.Reason)
+		if e.DangerLevel() > 0 {
+			own = []Finding{e.Newest()}
 		}
-	}
-	return ""
-}
-
-func (in Incident) askedLast() Episode {
-	return slices.MaxFunc(in, func(a, b Episode) int { return cmp.Compare(a.AskedAt(), b.AskedAt()) })
-}
-
-// why returns the reason for a danger's latest ask, or nothing if an earlier release made that.
-func (in Incident) why() string {
-	e := in.askedLast()
-	switch why := e.why(); {
-	case why == "":
-		return ""
-	case e.Kind == LateDanger && slices.ContainsFunc(in, func(o Episode) bool { return o.Kind != LateDanger }):
-		return fmt.Sprintf("%s That was in subregion %d, by readings that arrived late.", why, e.Subregion)
-	case strings.Contains(why, "graver") && slices.ContainsFunc(in, func(o Episode) bool { return o.Subregion != e.Subregion }):
-		return fmt.Sprintf("%s That is in subregion %d.", why, e.Subregion) // the alarm as a whole may have been as grave before
-	default:
-		return why
-	}
-}
-
-func (e *Episode) why() string {
-	switch last := e.lastAsk(); {
-	case len(last.Shows) > 0 && (len(e.Asks) > 1 || !last.Shows[0].Reminder):
-		return last.Shows[max(0, slices.IndexFunc(last.Shows, func(a danger.Ask) bool { return !a.Reminder }))].Why
-	case !slices.ContainsFunc(e.Events, func(ev *Event) bool { return ev.At == last.At && ev.Name != "" }):
-		return ""
-	case len(e.Asks) > 1:
-		return "It is graver than it was."
-	}
-	return danger.FirstWhy
-}
-
-// History returns the stages of a danger alarm, by when the danger was. Changes within Gather of each other are one stage.
-func (in Incident) History() (stages []api.Stage) {
-	if shownAs(in[0].Kind) != api.Danger {
-		return nil
-	}
-	type step struct {
-		*Event
-		episode int
-	}
-	var steps []step
-	replayed := make([]Episode, len(in))
-	for i := range in {
-		events := in[i].asItHappened()
-		for j := range events {
-			steps = append(steps, step{events[j], i})
-		}
-		replayed[i].Kind, replayed[i].Subregion = api.Danger, in[i].Subregion
-	}
-	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.At, b.At) })
-	var peak *api.Peak
-	for len(steps) > 0 {
-		began, changed := steps[0].At, false
-		for ; len(steps) > 0 && steps[0].At <= began.Add(Gather); steps = steps[1:] {
-			e := &replayed[steps[0].episode]
-			was := e.DangerLevel()
-			e.apply(steps[0].Event)
-			changed = changed || e.DangerLevel() != was
-			if m := steps[0].Measure; m != nil && m.Peak.Beats(peak) {
-				peak, changed = m.Peak, true
+		for _, f := range own {
+			if byGravity(f, speaking) >= 0 { // of equals, the latest speaks
+				speaking, speaker = f, e
 			}
 		}
-		if !changed {
-			continue
-		}
-		stage := stageOf(replayed, peak)
-		if n := len(stages); n == 0 || stage != (api.Stage{Level: stages[n-1].Level, Subregions: stages[n-1].Subregions, Peak: stages[n-1].Peak}) {
-			stage.At = began.Stamp()
-			stages = append(stages, stage)
-		}
 	}
-	return stages
+	a.Rules, a.Level, a.Peak, a.Detail = sortedSet(a.Rules), levels[speaking.Level], in.Peak(), speaking.Reason
+	if a.Peak != nil {
+		in.describeRates(a)
+	}
+	a.Reason = dangerText(a, speaker.LastRaise(speaking.Cause))
+	in.describeLate(a)
+	if a.Why = FirstWhy; len(in) > 1 || len(in[0].Asks) > 1 {
+		a.Why = in.askedLast().why()
+	}
 }
 
-func stageOf(episodes []Episode, peak *api.Peak) (stage api.Stage) {
-	var subregions api.Subregions
-	level := 0
-	for i := range episodes {
-		for _, f := range episodes[i].Standing {
-			subregions, level = append(subregions, episodes[i].Subregion), max(level, f.Level)
+// FirstWhy is the Why of a danger that has asked only once.
+const FirstWhy = "A rule is met."
+
+// dangerText says how bad a danger is, given the Raise that speaks for it.
+func dangerText(a *api.Alarm, last *Event) (text string) {
+	m := cmp.Or(last.Measure, new(Measure))
+	switch r := m.Rule; {
+	case r == nil:
+		text = "A rule is met"
+	case r.Rise != nil:
+		text = fmt.Sprintf("Mean %s rising by %v %s a minute or more", r.Kind, *r.Rise, api.Units[r.Kind])
+	default:
+		text = strings.ToUpper(r.Kind[:1]) + r.Kind[1:] + " " + r.Limit()
+	}
+	if a.Peak != nil {
+		text += ", with a peak of " + a.Peak.String()
+	}
+	text += "."
+	if km, standsOut := worstCells(a); standsOut {
+		text += fmt.Sprintf(" It is far worse at km %v than around.", &km)
+	}
+	if r := a.Rate; r != nil && r.Direction == api.Rising {
+		text += fmt.Sprintf(" It is rising by %.0f %s a minute at km %v.", r.PerMinute, api.Units[a.Peak.Kind], &r.KM)
+	}
+	if m.Hold != NotHeld && a.Closed == nil {
+		text += " Silent sensors hold it open."
+	}
+	return text
+}
+
+// worstCells returns the first length at an alarm's highest step, and whether all such are a small part of it.
+func worstCells(a *api.Alarm) (km api.KMRange, standsOut bool) {
+	const smallPart = 4
+	var worst, all float64
+	for _, run := range a.Cells {
+		if run.Level == "" || run.Unplaced {
+			continue
+		}
+		if all += run.KM.To - run.KM.From; run.Step == a.Step {
+			if worst += run.KM.To - run.KM.From; km == (api.KMRange{}) || km.To == run.KM.From {
+				km = km.Join(run.KM)
+			}
 		}
 	}
-	if peak != nil {
-		stage.Peak = peak.Value
+	return km, worst > 0 && smallPart*worst <= all
+}
+
+// why returns a sentence about the latest ask of a danger or a silence.
+func (e *Episode) why() string {
+	ask := e.lastAsk()
+	var km api.KMRange
+	for place := range ask.Cells.Open() {
+		if place != cell.Whole || !ask.Cells[1:].Any() {
+			km = km.Join(e.lengthOf(place, ask.Cells))
+		}
 	}
-	stage.Level, stage.Subregions = levels[level], api.Subregions(sortedSet(subregions)).String()
-	return stage
+	where := fmt.Sprintf("at km %v", &km)
+	if km == (api.KMRange{}) || !ask.Cells[1:].Any() {
+		where = fmt.Sprintf("in subregion %d, at no one place", e.Subregion)
+	}
+	if e.Kind == LateDanger {
+		where += ", by readings that arrived late"
+	}
+	switch {
+	case ask.Why == cell.Reminder:
+		return "This is a reminder: it still stands."
+	case ask.Why == cell.Rose:
+		return "It has grown " + where + "."
+	case ask.Why == cell.Opened && len(e.Asks) > 1 && ask.Level == len(levels)-1:
+		return "A graver rule is met " + where + "."
+	}
+	return "It is new " + where + "."
 }
 
 // DangerLevel returns the level that stands: 0 for none, 1 for a warning, 2 for action.

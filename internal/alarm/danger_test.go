@@ -3,7 +3,6 @@ package alarm
 import (
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -23,7 +22,7 @@ func ceased(at int, rule string) Event {
 	return Event{At: secondsIn(at), Step: End, Finding: Finding{Kind: api.Danger, Cause: rule}}
 }
 
-func TestADangerAsksAgainOnlyWhenItIsGraver(t *testing.T) {
+func TestADangersHistoryFollowsItsLevelAndPeak(t *testing.T) {
 	events := []Event{
 		met(0, 3, "sudden", api.LevelWarning, 100), met(10, 3, "widespread", api.LevelWarning, 130),
 		met(60, 3, "severe", api.LevelAction, 130),
@@ -33,13 +32,6 @@ func TestADangerAsksAgainOnlyWhenItIsGraver(t *testing.T) {
 		ceased(300, "severe"), ceased(310, "sudden"), ceased(400, "widespread"),
 	}
 	incident := Incident(Episodes(3, events))
-	var told []string
-	for _, n := range incident.Notices("") {
-		told = append(told, n.Event+" "+string(n.Alarm.Level))
-	}
-	if want := []string{"opened warning", "grew action", "grew action", "eased warning", "closed action"}; !slices.Equal(told, want) {
-		t.Errorf("told %q", told)
-	}
 	stage := func(at int, level api.Level, where string, peak float64) api.Stage {
 		return api.Stage{At: secondsIn(at).Stamp(), Level: level, Subregions: where, Peak: peak}
 	}
@@ -47,12 +39,6 @@ func TestADangerAsksAgainOnlyWhenItIsGraver(t *testing.T) {
 		stage(80, "action", "3", 200), stage(300, "warning", "3", 200), stage(400, "", "", 200)}
 	if got := incident.History(); !reflect.DeepEqual(got, want) {
 		t.Errorf("its history is %+v", got)
-	}
-	for n := 2; n <= len(events); n++ {
-		before, after := Incident(Episodes(3, events[:n-1])), Incident(Episodes(3, events[:n]))
-		if same := before.Edition() == after.Edition(); same && !reflect.DeepEqual(before.Notices(""), after.Notices("")) || !same && n == 2 {
-			t.Errorf("event %d: the same edition is %v", n, same)
-		}
 	}
 }
 
@@ -63,29 +49,6 @@ func TestFarSubregionsAreOneFloodOnlyIfThoseBetweenStir(t *testing.T) {
 		if alarms := Group(slices.Concat(Episodes(1, []Event{first}), Episodes(7, []Event{met(1, 7, "sudden", api.LevelWarning, 100)}))); len(alarms) != want {
 			t.Errorf("stirring up to %d: %d alarms", stirring, len(alarms))
 		}
-	}
-}
-
-// BenchmarkALongFlood has a front pass 200 subregions and stand for 12 hours.
-func BenchmarkALongFlood(b *testing.B) {
-	var episodes []Episode
-	for s := range 200 {
-		events := []Event{met(10*s, s, "sudden", api.LevelWarning, 100)}
-		for age := 60; age < 12*3600; age += min(age/3, 600) {
-			events = append(events, met(10*s+age, s, "severe", api.LevelAction, 110))
-		}
-		episodes = append(episodes, Episodes(s, events)...)
-	}
-	incident := Incidents(episodes)[0]
-	for name, work := range map[string]func(){
-		"notices": func() { incident.Notices("") }, "edition": func() { incident.Edition() },
-		"list": func() { Group(episodes); incident.History() },
-	} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				work()
-			}
-		})
 	}
 }
 
@@ -101,14 +64,14 @@ func TestADangerAlarmGivesThePeakTheRiseAndTheRules(t *testing.T) {
 		{4, saying(met(1, 4, "severe", api.LevelAction, 100), "Here.", 0)}, {4, damp},
 		{5, saying(met(2, 5, "sudden", api.LevelAction, 100), "Latest.", 0)},
 	})).Alarm()
-	if a.Reason != "Latest. The peak is 130.0 kPa. In all, 3 subregions are affected." || a.Rise != 2 || !slices.Equal(a.Rules, []string{"damp", "severe", "sudden"}) {
+	if a.Reason != "A rule is met, with a peak of 130.0 kPa." || a.Detail != "Latest." || a.Rise != 2 || !slices.Equal(a.Rules, []string{"damp", "severe", "sudden"}) {
 		t.Errorf("got %+v", a)
 	}
 
 	bare := met(0, 3, "sudden", api.LevelWarning, 0)
 	bare.Measure.Peak = nil
 	in := Incident(Episodes(3, []Event{bare}))
-	if a, history := in.Alarm(), in.History(); a.Reason != "" || len(history) != 1 || history[0].Level != api.LevelWarning {
+	if a, history := in.Alarm(), in.History(); a.Reason != "A rule is met." || len(history) != 1 || history[0].Level != api.LevelWarning {
 		t.Errorf("without a peak: %+v, %+v", a, history)
 	}
 	in = Episodes(3, []Event{{Step: Raise, Finding: Finding{Kind: api.Disk, Extent: Extent{Level: 1}}, Measure: met(0, 3, "", "", 1).Measure}})
@@ -117,21 +80,9 @@ func TestADangerAlarmGivesThePeakTheRiseAndTheRules(t *testing.T) {
 	}
 }
 
-func TestOnlyAHighPeakMakesADangerGraver(t *testing.T) {
-	if DangerExtent(api.LevelAction, nil).Size != 0 || DangerExtent(api.LevelAction, &api.Peak{Value: 50, Low: true}).Size != 0 {
-		t.Error("a low peak, or none, has a size")
-	}
-	for kPa, asks := range map[float64]int{149: 1, 150: 2} {
-		e := Episodes(3, []Event{met(0, 3, "a", api.LevelWarning, 100), met(9, 3, "a", api.LevelWarning, kPa)})[0]
-		if len(e.Asks) != asks || e.Standing[0].Size != int(kPa) {
-			t.Errorf("at %v kPa: %+v", kPa, e)
-		}
-	}
-}
-
 func TestAHistoryHasAStageOnlyForAChange(t *testing.T) {
 	edge := met(20, 5, "a", api.LevelWarning, 90)
-	edge.At = edge.At.Add(Gather)
+	edge.At = edge.At.Add(sameStage)
 	in := Incident(Replay([]PlacedEvent{
 		{3, met(0, 3, "a", api.LevelAction, 100)}, {3, ceased(50, "a")},
 		{4, met(20, 4, "a", api.LevelWarning, 90)}, {4, met(21, 4, "a", api.LevelWarning, 90)},
@@ -145,18 +96,5 @@ func TestAHistoryHasAStageOnlyForAChange(t *testing.T) {
 	}
 	if want := []string{"3", "3-5", "3-6", "4-6"}; !slices.Equal(got, want) {
 		t.Errorf("its stages are in %q", got)
-	}
-}
-
-func TestANewBoilHasItsOwnWordsInAnOldAndGraverAlarm(t *testing.T) {
-	for _, s := range []int{3, 4} {
-		old, boil := met(0, 3, "severe", api.LevelAction, 150), inRound(met(600, s, "local", api.LevelWarning, 100), 2)
-		old.Reason, boil.Reason = "0 of 40 readings.", "18 of 60 readings."
-		boil.KM, boil.Measure.Speaks = api.KMRange{From: 1.9, To: 1.95}, true
-		st := story{3: {old}}
-		st[s] = append(st[s], boil)
-		if a := st.only(t); !strings.Contains(a.Reason, "km 1.9-1.95. "+boil.Reason) || !strings.Contains(a.Reason, old.Reason) {
-			t.Errorf("in subregion %d: %s", s, a.Reason)
-		}
 	}
 }

@@ -1,10 +1,8 @@
 package alarm
 
 import (
-	"slices"
-
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm/danger"
+	"example.com/levee/internal/alarm/cell"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
@@ -31,8 +29,11 @@ type Finding struct {
 	Sequel bool `cbor:",omitempty"`
 	// Carried says that alarming readings of a subregion whose node is out still come along the levee.
 	Carried bool `cbor:",omitempty"`
-	// First and Last say that an isolation is in that subregion of its shard.
-	First, Last bool `cbor:",omitempty"`
+	// Class is a danger's measure and direction, such as "pressure above". Earlier releases recorded none.
+	Class string `cbor:",omitempty"`
+	// Cells has those of a danger or a silence, and Along is the subregion that they divide. Any other trouble is one cell, whose step is its Level.
+	Cells cell.Steps  `cbor:",omitempty"`
+	Along api.KMRange `cbor:",omitzero"`
 	Extent
 }
 
@@ -54,23 +55,15 @@ func (e Extent) exceeds(before Extent) bool {
 	return e.Level > before.Level || e.Size >= before.Size+max(3, before.Size/4)
 }
 
-// least returns the lesser of each field.
-func (e Extent) least(o Extent) Extent { return Extent{min(e.Level, o.Level), min(e.Size, o.Size)} }
-
-// Ask is one call for an operator's attention: a cause that began, grew markedly, or brought something new.
-type Ask struct {
-	At    roster.Time
-	Cause string `cbor:",omitempty"`
-	// Round is its Raise's.
-	Round int `cbor:",omitempty"`
-	Extent
-	// Shows is what a danger's Raise asked about.
-	Shows []danger.Ask `cbor:",omitempty"`
-}
-
-// reminds reports whether a danger's ask had nothing new.
-func (a Ask) reminds() bool {
-	return a.Shows != nil && !slices.ContainsFunc(a.Shows, func(shown danger.Ask) bool { return !shown.Reminder })
+// Shown is a row of cells as an operator saw it. It is a stored format.
+//
+// Release 0.6.0 listed its asks in this form, with no Cells. No row has the name of one of its causes, so that release takes ours to cover nothing.
+type Shown struct {
+	// At is the row's generation, and Cause its name.
+	At       roster.Time
+	Cause    string      `cbor:",omitempty"`
+	Cells    cell.Steps  `cbor:",omitempty"`
+	Reminded roster.Time `cbor:",omitempty"`
 }
 
 // Step is what an Event does.
@@ -82,7 +75,7 @@ const (
 	End
 	Acknowledge
 	Clear
-	// Amend gives a danger a graver peak, which arrived late. It changes nothing else.
+	// Amend gives an episode a graver peak, higher steps or a reminder. It opens and closes nothing.
 	Amend
 	// Withdraw undoes the Acknowledge or Clear that has the same Action.
 	Withdraw
@@ -91,6 +84,8 @@ const (
 	_
 	// Redate moves the events of every kind that have the dates Ahead to just after its own.
 	Redate
+	// handOver is never stored. It closes an episode whose trouble goes on in the alarm of a new block.
+	handOver
 )
 
 // Event is one thing that happened to a subregion's alarm of one kind. It is a
@@ -99,12 +94,17 @@ type Event struct {
 	At   roster.Time
 	Step Step
 	Finding
-	// Number is set on a Raise that opened an episode, as far as its writer knew.
-	Number int `cbor:",omitempty"`
-	// Continues is set on a Raise that its writer took for part of an open episode. Records that it lacked may make it the first of another.
-	Continues bool `cbor:",omitempty"`
-	// Round is set on a Raise that asks for attention again, though it may be no graver. It is above any that its writer knew of.
-	Round int `cbor:",omitempty"`
+	// Home is set on a Raise. It names the alarm that its writer took the episode to be in.
+	Home Home `cbor:",omitzero"`
+	// Eased is set on a silence's Raise once half of its sensors have been heard again or retired. Its steps then fall to the Finding's.
+	Eased bool `cbor:",omitempty"`
+	// Reminder is when one fell due. It is set on an Amend, or on the Raise of a late danger that has lasted until then.
+	Reminder roster.Time `cbor:",omitempty"`
+
+	// Earlier releases set Number on a Raise that opened an episode, and Round on one that asked again.
+	// Continues is set on a Raise that its writer took for part of an episode that they had opened.
+	Number, Round int  `cbor:",omitempty"`
+	Continues     bool `cbor:",omitempty"`
 
 	// A Raise puts readings from Since to Until in doubt. An Until of 0 means
 	// for as long as the cause lasts.
@@ -119,10 +119,6 @@ type Event struct {
 	Stretches []string `cbor:",omitempty"`
 	Measure   *Measure `cbor:",omitempty"`
 	During    Span     `cbor:",omitzero"`
-	// MarksPartly says that the alarm's notices have PartlyIn from this event on. Earlier releases' keep their words.
-	MarksPartly bool `cbor:",omitempty"`
-	// Asks is what a danger's Raise asks about, and may cover later readings. Earlier releases recorded none.
-	Asks []danger.Ask `cbor:",omitempty"`
 
 	// Ahead is a Redate's, ascending.
 	Ahead []roster.Time `cbor:",omitempty"`
@@ -133,30 +129,15 @@ type Event struct {
 	// Dead is set on a silence's Raise. It has the sensors that were lost while their node listened and their path stayed clear.
 	Dead []int `cbor:",omitempty"`
 
-	// Newly is set on a Raise by which a silence asks for a further cluster. It says where that is, and stays in the reason until the next.
-	Newly string `cbor:",omitempty"`
-
 	// Of is when the episode that an operator acts on was opened, and Shown is
-	// what it had asked by then. Without Shown, the action covers every earlier ask.
+	// its rows as they were seen. Without Shown, the action covers them all.
 	Of     roster.Time `cbor:",omitempty"`
-	Shown  []Ask       `cbor:",omitempty"`
+	Shown  []Shown     `cbor:",omitempty"`
 	Action *api.Action `cbor:",omitempty"`
 	// OnlyShown says that a Clear is a mere acknowledgement if the episode has asked for more than was shown.
 	OnlyShown bool `cbor:",omitempty"`
 	// UntilEnd says that a Clear holds until an End of its trouble. Earlier releases recorded none after a Clear.
 	UntilEnd bool `cbor:",omitempty"`
-	// AndReminders says that the action also covers the reminders from before the asks that it lists whole, if those are as many as it may.
-	AndReminders bool `cbor:",omitempty"`
 	// ForEarlier marks an event that release 0.6.0 recorded only for 0.5.0 to read. It is never applied.
 	ForEarlier bool `cbor:",omitempty"`
-}
-
-// covers reports whether an operator's action answers an ask. It compares
-// contents, since the replica that took the action may not have known of every
-// earlier ask, or may have known the same one by another time.
-func (ev *Event) covers(ask Ask) bool {
-	if n := len(ev.Shown); ev.AndReminders && n >= listedWhole && ask.reminds() && ask.At <= ev.Shown[n-listedWhole].At {
-		return true
-	}
-	return ask.At <= ev.At && (len(ev.Shown) == 0 || slices.ContainsFunc(ev.Shown, func(shown Ask) bool { return shown.tells(ask) }))
 }

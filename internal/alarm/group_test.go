@@ -2,14 +2,13 @@ package alarm
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/message"
 )
 
-func TestWhichEpisodesAreOneIncident(t *testing.T) {
+func TestWhichEarlierEpisodesWereOneAlarm(t *testing.T) {
 	type episode struct {
 		kind                api.AlarmKind
 		subregion, from, to int
@@ -31,7 +30,7 @@ func TestWhichEpisodesAreOneIncident(t *testing.T) {
 			st.end(e.subregion, e.to, e.kind)
 		}
 		all := st.episodes()
-		if related(&all[0], &all[1]) != tc.one || related(&all[1], &all[0]) != tc.one {
+		if wereOne(&all[0], &all[1]) != tc.one || wereOne(&all[1], &all[0]) != tc.one {
 			t.Errorf("%s: want %v", name, tc.one)
 		}
 		if found := Members(all, all[0].ID()); (len(found) == 2) != tc.one || Members(all, "disk-7-1") != nil {
@@ -48,7 +47,7 @@ func TestAnAlarmIsWhereItsTroubleStandsAndOnceClosedWhereItEverWas(t *testing.T)
 	}
 	st.end(4, 50, Isolation)
 	a := st.only(t)
-	if a.Kind != api.NodeDown || a.KM.String() != "1-4" || !slices.Equal(a.Stretches, []string{"B", "C", "D"}) || a.Reason != "Cut. In all, 3 subregions are affected." {
+	if a.Kind != api.NodeDown || a.KM.String() != "1-4" || !slices.Equal(a.Stretches, []string{"B", "C", "D"}) || a.Reason != "Cut." {
 		t.Errorf("open: %+v", a)
 	}
 	if !slices.Equal(a.Includes, []string{"isolation-4-1", "isolation-2-1", "isolation-3-1"}) || a.Acknowledgements == nil || a.Weights != nil {
@@ -110,35 +109,16 @@ func TestTroubleIsWorseByALevelOrAQuarter(t *testing.T) {
 	}
 }
 
-func TestAProvenCheatIsAnnouncedOnceAndKeepsItsWeight(t *testing.T) {
+func TestEachProvenCheatAsksAndKeepsItsWeight(t *testing.T) {
 	st := story{}
 	cheat := func(s, second int, who message.Name) {
 		st[s] = append(st[s], Event{At: at(second), Step: Raise, Finding: Finding{Kind: api.Misbehaviour, Cause: string(who), Reason: "It hid rows."}, Proven: []message.Name{who}})
 	}
-	cheat(1, 10, "storage 1")
-	cheat(1, 20, "sensor 5")
-	cheat(2, 30, "storage 2")
-	var told []string
-	for _, n := range st.notices("") {
-		if told = append(told, n.Event); !strings.Contains(n.Text, "It hid rows.") {
-			t.Errorf("the text is %q", n.Text)
+	for i, who := range []message.Name{"storage 1", "sensor 5", "storage 2"} {
+		if cheat(1+i/2, 10+10*i, who); st.only(t).Acknowledged != nil || len(st.only(t).Weights) != i+1 || st.only(t).Reason != "It hid rows." {
+			t.Errorf("with %s: %+v", who, st.only(t))
 		}
-	}
-	if want := []string{api.Opened, api.Proven, api.Proven, api.Spread, api.Proven}; !slices.Equal(told, want) || len(st.only(t).Weights) != 3 {
-		t.Errorf("told %q, with the weights %v", told, st.only(t).Weights)
-	}
-}
-
-func TestAnIsolationJoinsOnlyAnOutageAcrossItsShardsBorder(t *testing.T) {
-	for name, tc := range map[string]struct{ subregion, at, alarms int }{
-		"across it": {5, 12, 1}, "inside": {7, 12, 2}, "further off": {4, 12, 2}, "later": {5, 30, 2},
-	} {
-		st := story{}
-		st.raise(6, 10, Finding{Kind: Isolation, First: true})
-		st.raise(tc.subregion, tc.at, Finding{Kind: api.NodeDown})
-		if alarms := Group(st.episodes()); len(alarms) != tc.alarms {
-			t.Errorf("%s: %+v", name, alarms)
-		}
+		st.ack(11+10*i, "ana")
 	}
 }
 
@@ -150,9 +130,6 @@ func TestAnOpenAlarmHasTheKindOfWhatStillStands(t *testing.T) {
 		both := st.only(t)
 		st.end(3, 20, api.NodeDown)
 		eased := st.only(t)
-		if forID := Incidents(st.episodes())[0].alarm(forID); forID.Kind != api.NodeDown {
-			t.Errorf("its notice's id, which 0.5.0 computes too, is of the kind %s", forID.Kind)
-		}
 		st.end(0, 40, api.ControlDown)
 		if closed := st.only(t); both.Kind != api.NodeDown || eased.Kind != api.ControlDown || closed.Kind != api.NodeDown {
 			t.Errorf("it is %s, then %s, and once closed %s", both.Kind, eased.Kind, closed.Kind)

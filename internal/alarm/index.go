@@ -11,7 +11,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// Index has the incidents of many subregions, in the order of pages. After news it groups again only those
+// Index has the alarms of a shard, in the order of pages. After news it groups again only those
 // that the news can bear on. It is safe for concurrent use.
 type Index struct {
 	mu sync.Mutex
@@ -55,7 +55,7 @@ func (x *Index) Update(logs ...iter.Seq2[int, []Episode]) {
 	if len(gone)+len(come) == 0 {
 		return
 	}
-	old, dropped := x.near(gone, come), map[**Event]bool{}
+	old, dropped := x.near(slices.Concat(gone, come)), map[**Event]bool{}
 	for i := range gone {
 		dropped[&gone[i].Events[0]] = true
 	}
@@ -71,7 +71,7 @@ func (x *Index) Update(logs ...iter.Seq2[int, []Episode]) {
 
 // Is reports whether a Log has given one episode twice, unchanged. It then shares its Events.
 func (e *Episode) Is(o *Episode) bool {
-	return &e.Events[0] == &o.Events[0] && e.Number == o.Number && slices.Equal(e.Aliases, o.Aliases)
+	return &e.Events[0] == &o.Events[0] && slices.Equal(e.Numbers, o.Numbers)
 }
 
 // compareEpisodes appends those that only the one list has, and those that only the other has.
@@ -90,17 +90,27 @@ func compareEpisodes(was, now, gone, come []Episode) (_, _ []Episode) {
 }
 
 // near returns every incident that may gain or lose an episode by some changes.
-func (x *Index) near(gone, come []Episode) (found []*Listed) {
-	const worthSifting = 1000 // with more changes than this, it is quicker to group everything again
-	from := roster.Never
-	for _, changed := range [][]Episode{gone, come} {
-		for i := range changed {
-			from = min(from, changed[i].Lasted().From.Add(-together))
+func (x *Index) near(changed []Episode) (found []*Listed) {
+	had, from := map[*Listed]bool{nil: true}, roster.Never
+	var earlier []*Episode
+	for i := range changed {
+		e := &changed[i]
+		for _, id := range e.IDs() {
+			if l := x.named[id]; !had[l] {
+				had[l], found = true, append(found, l)
+			}
+		}
+		if e.Home.none() {
+			earlier, from = append(earlier, e), min(from, e.Lasted().From.Add(-together))
 		}
 	}
+	if earlier == nil {
+		return found
+	}
+	const worthSifting = 1000 // with more changes than this, it is quicker to group them all again
 	for _, list := range x.ranked {
 		for _, l := range list[len(before(list, place{end: from})):] {
-			if len(gone)+len(come) > worthSifting || l.Incident.near(gone) || l.Incident.near(come) {
+			if !had[l] && (len(earlier) > worthSifting || l.Incident.near(earlier)) {
 				found = append(found, l)
 			}
 		}
@@ -109,12 +119,10 @@ func (x *Index) near(gone, come []Episode) (found []*Listed) {
 }
 
 // near takes in a machine's trouble that only began at the same time, since one such episode can part or join two others.
-func (in Incident) near(changed []Episode) bool {
+func (in Incident) near(earlier []*Episode) bool {
 	for i := range in {
-		for j := range changed {
-			if related(&in[i], &changed[j]) || in[i].beganWith(&changed[j]) {
-				return true
-			}
+		if slices.ContainsFunc(earlier, func(e *Episode) bool { return wereOne(&in[i], e) || in[i].beganWith(e) }) {
+			return true
 		}
 	}
 	return false
@@ -124,7 +132,7 @@ func (x *Index) replace(old []*Listed, incidents []Incident) {
 	from := place{end: roster.Never}
 	x.turns++
 	for _, l := range old {
-		for id := range l.Incident.IDs {
+		for _, id := range l.Incident.IDs() {
 			delete(x.named, id)
 		}
 		x.inTurn.Delete(l)
@@ -135,7 +143,7 @@ func (x *Index) replace(old []*Listed, incidents []Incident) {
 	for _, in := range incidents {
 		x.turns++
 		l := listed(in, x.turns)
-		for id := range in.IDs {
+		for _, id := range in.IDs() {
 			x.named[id] = l
 		}
 		x.inTurn.ReplaceOrInsert(l)
@@ -149,7 +157,7 @@ func (x *Index) replace(old []*Listed, incidents []Incident) {
 	}
 }
 
-// Named returns the incident that has an id, or nil. An id stays good after its alarm has merged into an older one.
+// Named returns the incident that has an id, or nil. That may be one which another replica gave it.
 func (x *Index) Named(id string) Incident {
 	x.mu.Lock()
 	defer x.mu.Unlock()

@@ -21,7 +21,8 @@ func randomEvents(r *rand.Rand) (all []PlacedEvent) {
 	kinds := []api.AlarmKind{api.NodeDown, api.NodeDown, api.ControlDown, Isolation, api.Disk, api.Silence, api.Misbehaviour, api.Danger, LateDanger}
 	r.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:1+r.IntN(4)]
-	var known [2][randomSubregions][]Event
+	known, upgraded := [2]logSet{newLogs(), newLogs()}, r.IntN(100)
+	redrawn := [2]int{upgraded + r.IntN(150), upgraded + r.IntN(150)}
 	second, pace := 1000, 2+r.IntN(12)
 	for turn := range 40 + r.IntN(160) {
 		second += r.IntN(pace)
@@ -29,15 +30,23 @@ func randomEvents(r *rand.Rand) (all []PlacedEvent) {
 		if r.IntN(30) == 0 {
 			now = at(second + r.IntN(1000) - 300)
 		}
-		l := NewLog(s)
-		for _, ev := range known[replica][s] {
-			l.Add(ev)
-		}
-		if ev := randomEvent(r, l, now, kinds[r.IntN(len(kinds))], turn); ev != nil {
+		logs := known[replica]
+		if ev := randomEvent(r, logs[s], now, kinds[r.IntN(len(kinds))], turn); ev != nil {
+			block := Block{roster.Block{Span: roster.Span{First: s / 4 * 4, Last: min(s/4*4+3, randomSubregions-1)}}, func(s int) *Log { return logs[s] }}
+			if turn >= redrawn[replica] {
+				block.From = at(1000)
+			}
+			if open := logs[s].Open(); len(open) > 0 && block.HandOver(open[0], now) != nil {
+				ev = block.HandOver(open[0], now)[0]
+			} else if turn >= upgraded {
+				block.Place(s, ev)
+			} else if ev.Step == Raise && r.IntN(2) == 0 {
+				ev.Number = 1 + len(logs[s].OfKind(ev.Kind))
+			}
 			all = append(all, PlacedEvent{s, *ev})
 			for other := range known {
 				if other == replica || r.IntN(5) > 0 {
-					known[other][s] = append(known[other][s], *ev)
+					known[other][s].Add(*ev)
 				}
 			}
 		}
@@ -46,7 +55,7 @@ func randomEvents(r *rand.Rand) (all []PlacedEvent) {
 }
 
 func randomEvent(r *rand.Rand, l *Log, now roster.Time, kind api.AlarmKind, turn int) (ev *Event) {
-	f := Finding{Kind: kind, Cause: fmt.Sprint(r.IntN(8) / 7), Extent: Extent{Level: 1 + r.IntN(2), Size: r.IntN(200)}, First: r.IntN(2) == 0}
+	f := Finding{Kind: kind, Cause: fmt.Sprint(r.IntN(8) / 7), Extent: Extent{Level: 1 + r.IntN(2), Size: r.IntN(200)}}
 	if choice := r.IntN(20); choice >= 13 && len(l.Episodes()) > 0 {
 		e := l.Episodes()[r.IntN(len(l.Episodes()))]
 		switch last := e.Events[len(e.Events)-1]; {
@@ -55,7 +64,7 @@ func randomEvent(r *rand.Rand, l *Log, now roster.Time, kind api.AlarmKind, turn
 		case last.Action != nil:
 			return &Event{At: now, Step: Withdraw, Finding: Finding{Kind: e.Kind}, Action: last.Action}
 		case choice == 14 && e.Peak() != nil:
-			return e.Amendment(now, &Measure{Peak: &api.Peak{Kind: "pressure", Value: float64(r.IntN(300))}})
+			return e.Amendment(now, Finding{}, &Measure{Peak: &api.Peak{Kind: "pressure", Value: float64(r.IntN(300))}})
 		}
 		return e.Answer(now, []Step{Acknowledge, Clear}[r.IntN(2)], api.Action{At: now.Stamp(), Comment: fmt.Sprint(turn)})
 	} else if ev = (&Event{At: now, Step: Raise, Finding: f}); choice < 8 && kind != LateDanger {
@@ -74,9 +83,6 @@ func randomEvent(r *rand.Rand, l *Log, now roster.Time, kind api.AlarmKind, turn
 		}
 	}
 	l.Order(ev)
-	if r.IntN(10) > 0 { // or it is of an earlier release
-		l.Number(ev, r.IntN(4) > 0, 0)
-	}
 	return ev
 }
 
@@ -84,11 +90,11 @@ func randomEvent(r *rand.Rand, l *Log, now roster.Time, kind api.AlarmKind, turn
 func wholeList(events []PlacedEvent, q Query) (all []api.Alarm) {
 	for _, in := range Incidents(Replay(events)) {
 		a := in.Alarm()
-		a.History, a.Asks = in.History(), in.asks(a.Raised)
+		a.History = in.History()
 		ofProcess := slices.ContainsFunc(in, func(e Episode) bool {
 			return slices.ContainsFunc(e.Events, func(ev *Event) bool { return ev.Process != "" })
 		})
-		here := q.Subregions == nil || ofProcess || len(a.Affected) == 0 || len(without(a.Affected, q.Subregions)) < len(a.Affected)
+		here := q.Subregions == nil || ofProcess || len(a.Affected) == 0 || slices.ContainsFunc(a.Affected, func(s int) bool { return slices.Contains(q.Subregions, s) })
 		if q.Window.Sees(&a) && here && (q.ID == "" || a.ID == q.ID || slices.Contains(a.Includes, q.ID)) {
 			all = append(all, a)
 		}
@@ -205,9 +211,10 @@ func TestAlarmsThatAreKeptUpAreThoseOfAFullReplay(t *testing.T) {
 	})
 }
 
-func TestTheSweepGroupsAsHoldingEachPairTogetherDoes(t *testing.T) {
+func TestTheSweepGroupsEarlierEpisodesAsHoldingEachPairTogetherDoes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		all := Replay(randomEvents(rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))))
+		all = slices.DeleteFunc(all, func(e Episode) bool { return !e.Home.none() || len(e.Aliases) > 0 })
 		slices.SortFunc(all, func(a, b Episode) int { return byOpening(&a, &b) })
 		first := make([]int, len(all))
 		for i := range all {
@@ -215,11 +222,11 @@ func TestTheSweepGroupsAsHoldingEachPairTogetherDoes(t *testing.T) {
 			first[i] = i
 			for j := i - 1; j >= 0; j-- {
 				b := &all[j]
-				near := max(a.touched().First-b.touched().Last, b.touched().First-a.touched().Last) <= Reach || a.Kind == api.ControlDown && b.Kind == a.Kind
+				near := max(a.touched().First-b.touched().Last, b.touched().First-a.touched().Last) <= Reach
 				if a.machineTrouble() == b.machineTrouble() {
 					near, inTurn = near || inTurn, false
 				}
-				for k, from, to := 0, max(first[i], first[j]), min(first[i], first[j]); k <= i && near && related(a, b); k++ {
+				for k, from, to := 0, max(first[i], first[j]), min(first[i], first[j]); k <= i && near && wereOne(a, b); k++ {
 					if first[k] == from {
 						first[k] = to
 					}
@@ -243,7 +250,7 @@ func BenchmarkNews(b *testing.B) {
 		logs[s] = NewLog(s)
 	}
 	next := func() {
-		logs[count/2*37%len(logs)].Add(Event{At: at(60 * count), Step: Raise + Step(count%2), Finding: Finding{Kind: api.NodeDown}})
+		logs[count/2*37%len(logs)].Add(Event{At: at(60 * count), Step: Raise + Step(count%2), Finding: Finding{Kind: api.NodeDown}, Home: Home{Number: 1 + count/2}})
 		count++
 	}
 	for range 200_000 {

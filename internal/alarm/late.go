@@ -3,7 +3,6 @@ package alarm
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -51,6 +50,9 @@ func (e *Episode) Lasted() Span {
 func (e *Episode) concerns(ev *Event) bool {
 	switch {
 	case e.Kind == LateDanger: // a later one may have grown to overlap the one that is meant
+		if ev.Step == Raise && ev.Class != "" && !e.Open() && (e.WouldAsk(&ev.Finding) || ev.Reminder > e.AskedAt()) {
+			return false // its alarm has closed
+		}
 		return e.Lasted().Overlaps(ev.During) && (ev.Step == Raise || e.Opened <= ev.Of)
 	case ev.Step == Raise:
 		return e.Open()
@@ -58,24 +60,18 @@ func (e *Episode) concerns(ev *Event) bool {
 	return ev.Action == nil && ev.Step != Amend || e.Opened <= ev.Of
 }
 
-func (e *Episode) applyLate(ev *Event) {
-	switch ev.Step {
-	case Raise:
-		e.During = e.During.Join(ev.During)
-		graver := !slices.ContainsFunc(e.Asks, func(a Ask) bool { return ev.Level <= a.Level && !markedlyHigher(ev.Size, a.Size) })
-		// The reminders that a backlog's danger would have sent are one ask.
-		reminds := ev.ask().reminds() && (ev.Measure == nil || !ev.Measure.GoesOn)
-		switch {
-		case graver || ev.Round > 0 && !reminds && !e.hasTold(ev):
-			e.Asks, e.Closed, e.Standing = append(e.Asks, ev.ask()), roster.Never, e.findings(true)
-		case e.Open():
-			e.Standing = append(e.Standing, ev.Finding)
-		}
-	case Acknowledge, Clear:
-		if e.Answered() {
-			e.Standing, e.Closed = nil, min(e.Closed, ev.At)
+// GoesOn reports whether a late danger of some time continues one that has not asked since a reminder fell due.
+// So a flood whose readings are always late reminds, and the reminders that a backlog would have sent are one ask.
+func (l *Log) GoesOn(during Span, due roster.Time) (goesOn bool) {
+	for _, e := range l.OfKind(LateDanger) {
+		if e.Lasted().Overlaps(during) {
+			if e.AskedAt() >= due {
+				return false
+			}
+			goesOn = true
 		}
 	}
+	return goesOn
 }
 
 // describeLate says what was found late, if anything. The alarm as a whole is late only
@@ -89,7 +85,7 @@ func (in Incident) describeLate(a *api.Alarm) {
 		if size := DangerExtent("", e.Peak()).Size; e.Kind == LateDanger {
 			found, where, foundSize = found.Join(e.During), append(where, e.Subregion), max(foundSize, size)
 		} else {
-			onTime, shownSize = onTime.Join(e.summary().met), max(shownSize, size)
+			onTime, shownSize = onTime.Join(e.sum.met), max(shownSize, size)
 		}
 	}
 	if where == nil {
@@ -97,43 +93,13 @@ func (in Incident) describeLate(a *api.Alarm) {
 	}
 	when := fmt.Sprintf("from %s to %s", found.From.Stamp().UTC().Format(time.RFC3339), found.To.Stamp().UTC().Format(time.RFC3339))
 	if len(where) == len(in) {
-		a.Reason = fmt.Sprintf("Readings that arrived late show danger %s. %s", when, a.Reason)
+		a.Reason += fmt.Sprintf(" It was found late, and lasted until %s UTC.", found.To.Stamp().UTC().Format(time.DateTime))
+		a.Detail = fmt.Sprintf("Readings that arrived late show danger %s. %s", when, a.Detail)
 	} else {
-		a.Reason += fmt.Sprintf(" Readings that arrived late also show danger in subregions %v, %s.", api.Subregions(sortedSet(where)), when)
+		a.Detail += fmt.Sprintf(" Readings that arrived late also show danger in subregions %v, %s.", api.Subregions(sortedSet(where)), when)
 	}
 	if a.Late = found.From < onTime.From || markedlyHigher(foundSize, shownSize); a.Late {
 		found = found.Join(onTime)
 	}
 	a.During = &api.Interval{From: found.From.Stamp(), To: found.To.Stamp()}
-}
-
-// asItHappened returns the episode's events. Those of a late one are made
-// up as they would have been recorded, had the readings come in time.
-func (e *Episode) asItHappened() (events []*Event) {
-	if e.Kind != LateDanger {
-		return e.Events
-	}
-	for i := range e.Events {
-		switch ev := *e.Events[i]; ev.Step {
-		case Raise:
-			ev.At, ev.Kind, ev.Cause = ev.During.From, api.Danger, fmt.Sprint(i)
-			// It ends late enough to meet the next finding, which need not be of the next window.
-			end := max(ev.During.To, min(ev.During.To.Add(sameFlood), e.levelUntil(ev.Level)))
-			events = append(events, &ev, &Event{At: end.Add(Gather) + 1, Step: End, Finding: Finding{Cause: ev.Cause}})
-		case Amend:
-			ev.At = ev.During.From
-			events = append(events, &ev)
-		}
-	}
-	return events
-}
-
-// levelUntil returns the end of the last window in which a late episode had at least a level.
-func (e *Episode) levelUntil(level int) (until roster.Time) {
-	for i := range e.Events {
-		if ev := e.Events[i]; ev.Step == Raise && ev.Level >= level {
-			until = max(until, ev.During.To)
-		}
-	}
-	return until
 }

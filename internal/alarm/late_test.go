@@ -2,13 +2,10 @@ package alarm
 
 import (
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
-	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm/danger"
 )
 
 func seconds(from, to int) Span { return Span{From: secondsIn(from), To: secondsIn(to)} }
@@ -18,13 +15,6 @@ func found(at, from, to, s int, level api.Level, kPa float64) Event {
 	e := met(at, s, string(level), level, kPa)
 	e.Kind, e.During = LateDanger, seconds(from, to)
 	return e
-}
-
-func eventsOf(in Incident) (events []string) {
-	for _, n := range in.Notices("") {
-		events = append(events, n.Event)
-	}
-	return events
 }
 
 func TestABacklogInAnyOrderMakesOneAlarmForEachFlood(t *testing.T) {
@@ -66,11 +56,7 @@ func TestALateAlarmClosesWhenAcknowledgedAndAsksAgainOnlyIfGraver(t *testing.T) 
 	add(found(930, 100, 130, 3, api.LevelAction, 149), true)
 	add(stale, true)
 	add(acknowledge(950), false)
-	add(found(960, 100, 130, 3, api.LevelWarning, 224), true)
 	in := Incident(Episodes(3, events)[:1])
-	if told := eventsOf(in); !slices.Equal(told, []string{"opened", "acknowledged", "closed", "opened", "acknowledged", "closed", "opened"}) {
-		t.Errorf("the webhook is told %q", told)
-	}
 	var levels []api.Level
 	for _, stage := range in.History() {
 		levels = append(levels, stage.Level)
@@ -97,12 +83,11 @@ func TestALateFindingJoinsOnlyTheAlarmOfItsOwnFlood(t *testing.T) {
 	}
 }
 
-func TestAnAmendmentGivesItsOwnEpisodeAPeakAndTellsNobody(t *testing.T) {
+func TestAnAmendmentGivesItsOwnEpisodeAPeakAndAsksNobody(t *testing.T) {
 	events := []Event{met(0, 3, "a", api.LevelWarning, 100), ceased(100, "a"), met(500, 3, "a", api.LevelWarning, 90)}
 	before := Episodes(3, events)
-	after := Episodes(3, append(events, *before[0].Amendment(secondsIn(600), met(0, 3, "", "", 120).Measure)))
-	if after[0].Peak().Value != 120 || after[1].Peak().Value != 90 || after[0].Closed != before[0].Closed ||
-		!reflect.DeepEqual(Incident(after[:1]).Notices(""), Incident(before[:1]).Notices("")) {
+	after := Episodes(3, append(events, *before[0].Amendment(secondsIn(600), Finding{}, met(0, 3, "", "", 120).Measure)))
+	if after[0].Peak().Value != 120 || after[1].Peak().Value != 90 || after[0].Closed != before[0].Closed || len(after[0].Asks) != 1 {
 		t.Errorf("%+v", after)
 	}
 }
@@ -131,30 +116,6 @@ func TestWhatALogHasToldOfADanger(t *testing.T) {
 	} {
 		if told := log.StoodThroughout(seconds(c.from, c.to), DangerExtent(c.level, nil).Level, nil) != nil; told != c.told {
 			t.Errorf("%s from %d to %d s: told is %v", c.level, c.from, c.to, told)
-		}
-	}
-}
-
-func TestALateReminderRepeatsOnlyAnAlarmThatWasAskingThenAndHasBeenAnswered(t *testing.T) {
-	asking := func(at int) Event {
-		ev := met(at, 3, "a", api.LevelWarning, 100)
-		ev.Round, ev.Asks = at, []danger.Ask{{At: ev.At, Rule: api.Threshold{Kind: "pressure"}}}
-		return ev
-	}
-	events := []Event{asking(100), asking(1900), asking(9000),
-		{At: secondsIn(9001), Step: Acknowledge, Finding: Finding{Kind: api.Danger}, Of: secondsIn(100), Action: &api.Action{}}}
-	for _, c := range []struct {
-		at, events        int
-		kind              string
-		reminder, repeats bool
-	}{
-		{1000, 4, "pressure", true, true},
-		{1000, 3, "pressure", true, false}, {1000, 4, "pressure", false, false}, {1000, 4, "moisture", true, false},
-		{2000, 4, "pressure", true, false}, {8000, 4, "pressure", true, false},
-	} {
-		late := []danger.Ask{{At: secondsIn(c.at), Rule: api.Threshold{Kind: c.kind}, Reminder: c.reminder}}
-		if Incident(Episodes(3, events[:c.events])).Repeats(late, 30*time.Minute) != c.repeats {
-			t.Errorf("%+v does not hold", c)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package alarm
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"example.com/levee/api"
@@ -16,7 +15,6 @@ type Listed struct {
 	affected      []int
 	ofProcess     bool
 	Incident      Incident
-	edition       atomic.Pointer[Edition]
 	// shown is kept only for an incident that takes long to describe.
 	shown atomic.Pointer[api.Alarm]
 }
@@ -50,14 +48,6 @@ func (l *Listed) ReplacedBy(turn int) bool {
 	return at != 0 && at <= turn
 }
 
-// Edition is the Incident's.
-func (l *Listed) Edition() Edition {
-	if l.edition.Load() == nil {
-		l.edition.Store(new(l.Incident.Edition()))
-	}
-	return *l.edition.Load()
-}
-
 // Open reports whether the incident still stands.
 func (l *Listed) Open() bool { return l.rank == rankOpen }
 
@@ -67,26 +57,9 @@ func (l *Listed) Alarm() *api.Alarm {
 	if a := l.shown.Load(); a != nil {
 		return a
 	}
-	a, events := l.Incident.Alarm(), 0
-	a.History, a.PartlyIn = l.Incident.History(), l.Incident.partlyIn(&a)
-	a.Asks = l.Incident.asks(a.Raised) // a notice's id follows from its contents, so it goes without
-	for i := range l.Incident {
-		events += len(l.Incident[i].Events)
-	}
-	if events > long {
+	a := l.Incident.Alarm()
+	if a.History = l.Incident.History(); a.Version > long {
 		l.shown.Store(&a)
 	}
 	return &a
-}
-
-// partlyIn returns the alarm's PartlyIn.
-func (in Incident) partlyIn(a *api.Alarm) (names []string) {
-	for _, name := range a.Stretches {
-		if slices.ContainsFunc(in, func(e Episode) bool {
-			return e.whereabouts(a.Closed != nil).subregion && !slices.Contains(e.Events[0].Stretches, name)
-		}) {
-			names = append(names, name)
-		}
-	}
-	return names
 }

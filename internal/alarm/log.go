@@ -25,11 +25,10 @@ const (
 type Log struct {
 	subregion int
 	events    []*Event
-	// moved, withdrawn, the events that have Asks, and the highest Round of a danger are kept up as events come.
-	moved     moves
-	withdrawn map[api.Action]bool
-	asking    []*Event
-	round     int
+	// moved, withdrawn and the highest Number of a Home for each kind of alarm are kept up as events come.
+	moved      moves
+	withdrawn  map[api.Action]bool
+	lastNumber map[api.AlarmKind]int
 	// episodes, those of them that are open, doubts and the latest of their dates follow
 	// from the events before staleFrom. None of them is ever changed in place.
 	episodes  []Episode
@@ -69,7 +68,7 @@ type reportedFinding struct {
 // NewLog returns an empty log.
 func NewLog(subregion int) *Log {
 	return &Log{subregion: subregion, moved: moves{}, withdrawn: map[api.Action]bool{}, staleFrom: roster.Never, said: map[trouble]*reportedFinding{},
-		clears: map[trouble]*Event{}, causes: map[string]string{}}
+		clears: map[trouble]*Event{}, causes: map[string]string{}, lastNumber: map[api.AlarmKind]int{}}
 }
 
 // Add takes a recorded event, in any order. It returns the log's copy, which must not be changed.
@@ -87,11 +86,8 @@ func (l *Log) Add(e Event) *Event {
 		l.moved.add(&e)
 		l.staleFrom = beginning
 	}
-	if len(e.Asks) > 0 {
-		l.asking = append(l.asking, &e)
-	}
-	if shownAs(e.Kind) == api.Danger {
-		l.round = max(l.round, e.Round)
+	if e.Class = l.shared(e.Class); !e.Home.none() {
+		l.lastNumber[shownAs(e.Kind)] = max(l.lastNumber[shownAs(e.Kind)], e.Home.Number)
 	}
 	return &e
 }
@@ -101,7 +97,7 @@ func (l *Log) Copy() *Log {
 	c := NewLog(l.subregion)
 	c.episodes = l.Episodes()
 	c.open, c.doubts, c.latest = l.open, l.doubts, l.latest
-	c.events, c.asking, c.round = slices.Clip(l.events), slices.Clip(l.asking), l.round
+	c.events = slices.Clip(l.events)
 	c.moved, c.withdrawn = maps.Clone(l.moved), maps.Clone(l.withdrawn)
 	return c
 }
@@ -159,6 +155,11 @@ func (l *Log) DealtWith(who message.Name, deed roster.Time) bool {
 	return slices.ContainsFunc(l.Episodes(), func(e Episode) bool { return slices.Contains(e.Proven, who) && e.Closed >= deed })
 }
 
+// ClearedSince reports only the second of those.
+func (l *Log) ClearedSince(who message.Name, deed roster.Time) bool {
+	return cleared(l.Episodes(), who, deed)
+}
+
 // Standing returns the episode that a cause holds open, or nil.
 func (l *Log) Standing(kind api.AlarmKind, cause string) *Episode {
 	for _, e := range l.Open() {
@@ -199,12 +200,15 @@ func (l *Log) Raise(now roster.Time, f Finding) *Event {
 		l.said[key] = said
 	case now.Sub(said.at).Abs() < restateAfter:
 		return nil
+	case open != nil && open.hasEased(&f):
+		said.Finding, said.at = f, now
+		return &Event{At: now, Step: Raise, Finding: f, Eased: true}
 	case said.insists:
 		said.overruled, said.insists, said.retort = 0, false, min(max(2*said.retort, restateAfter), longestRetort)
-	case f.exceeds(said.Extent) || f.Carried != said.Carried || open != nil && f != said.Finding && open.outgrownBy(f):
+	case f.exceeds(said.Extent) || f.Carried != said.Carried || f != said.Finding && l.isNews(&f, open, cleared):
 		said.wait = restateAfter
 	case 2*f.Size <= said.Size && said.exceeds(Extent{said.Level, f.Size}):
-		// Growth must be measured from here, or the trouble could come back to its old size unasked.
+		// Growth must be measured from here, or a cleared trouble could come back to its old size unasked.
 		if open == nil {
 			said.Size = f.Size
 			return nil
@@ -218,21 +222,15 @@ func (l *Log) Raise(now roster.Time, f Finding) *Event {
 	if open != nil && open.lastSaid(f.Cause) == f {
 		return nil // another replica was first
 	}
-	ev := &Event{At: now, Step: Raise, Finding: f}
-	if open != nil && open.outgrownBy(f) && open.hasTold(ev) {
-		ev.Round = open.NextRound() // it is back, and an acknowledgement of the last time may be on its way
-	}
-	return ev
+	return &Event{At: now, Step: Raise, Finding: f}
 }
 
-// RaiseAgain takes a finding that asks for attention whatever has been said, acknowledged or cleared.
-func (l *Log) RaiseAgain(now roster.Time, f Finding) *Event {
-	l.said[trouble{f.Kind, f.Cause}] = &reportedFinding{Finding: f, at: now, wait: restateAfter}
-	ev := &Event{At: now, Step: Raise, Finding: f}
-	if open := l.Standing(f.Kind, f.Cause); open != nil {
-		ev.Round = open.NextRound()
+// isNews reports whether a finding would have a cell ask in its open episode, or has one that was not there when it was cleared.
+func (l *Log) isNews(f *Finding, open *Episode, cleared *Event) bool {
+	if open != nil {
+		return open.WouldAsk(f)
 	}
-	return ev
+	return cleared != nil && cleared.Cells != "" && !Incident{*l.Latest(f.Kind)}.HasShown(f)
 }
 
 // End takes the news that a cause is over. It leaves alone an episode that

@@ -69,7 +69,7 @@ func TestWhenAFindingIsRecordedAgain(t *testing.T) {
 		{"new words", 5, sized(20, "b"), true, nil},
 		{"new words wait twice as long", 14, sized(23, "c"), false, nil},
 		{"they have waited", 15, sized(23, "c"), true, nil},
-		{"it has outgrown the alarm, by small steps", 20, sized(25, "c"), true, nil},
+		{"a further cell has opened", 20, Finding{Kind: api.Silence, Reason: "c", Cells: "..1", Extent: Extent{Size: 25}}, true, nil},
 		{"that starts the wait afresh", 25, sized(25, "d"), true, nil},
 		{"another replica saw less", 90, sized(25, "d"), false, func() { keep(other.Raise(at(30), sized(1, "e")), other, own) }},
 		{"another replica ended it", 200, sized(25, "f"), false, func() { keep(other.End(at(100), api.Silence, "", 0), other, own) }},

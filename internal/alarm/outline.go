@@ -1,22 +1,14 @@
 package alarm
 
 import (
-	"example.com/levee/api"
 	"example.com/levee/internal/alarm/danger"
 )
 
 // A flood of days has thousands of renewals and acknowledgements, and its
 // monitor asks about it hundreds of times a second. So that goes by an outline.
 
-// outline is what judging needs of a danger's episode.
-type outline struct {
-	// turns are the events that can change what stands.
-	turns []*Event
-	peak  *api.Peak
-}
-
-// PeakOf is Episode.Peak, for one of the log's Episodes.
-func (l *Log) PeakOf(e *Episode) *api.Peak { return l.outlineOf(e).peak }
+// outline is the events of a danger's episode that can change what stands.
+type outline []*Event
 
 func (l *Log) outlineOf(e *Episode) outline {
 	o, made := l.outlines[&e.Events[0]]
@@ -24,7 +16,7 @@ func (l *Log) outlineOf(e *Episode) outline {
 		if l.outlines == nil {
 			l.outlines = map[**Event]outline{}
 		}
-		o = outline{e.turns(), e.Peak()}
+		o = e.turns()
 		l.outlines[&e.Events[0]] = o
 	}
 	return o
@@ -38,7 +30,7 @@ func (e *Episode) turns() (turns []*Event) {
 			standing[ev.Cause] = ev
 		case ev.Step == End:
 			delete(standing, ev.Cause)
-		case ev.Step == Clear:
+		case ev.Step == Clear || ev.Step == handOver:
 			clear(standing)
 		default:
 			continue

@@ -24,7 +24,7 @@ func TestAnOutlineGivesTheTimesThatAllTheEventsDo(t *testing.T) {
 			case 0:
 				ev = ceased(at, cause)
 			case 1:
-				ev = Event{At: ev.At, Step: Clear, Finding: Finding{Kind: api.Danger}, Of: ev.At, Action: &api.Action{}, OnlyShown: at%200 == 0, Shown: []Ask{{Cause: "a"}}}
+				ev = Event{At: ev.At, Step: Clear, Finding: Finding{Kind: api.Danger}, Of: ev.At, Action: &api.Action{}, OnlyShown: at%200 == 0, Shown: []Shown{{Cause: "a"}}}
 			}
 			log.Add(ev)
 			for _, e := range log.Episodes() {
@@ -33,9 +33,8 @@ func TestAnOutlineGivesTheTimesThatAllTheEventsDo(t *testing.T) {
 					func(ev *Event) bool { return ev.Shows(0, &api.Peak{Kind: "pressure"}) },
 					func(ev *Event) bool { return *ev.Measure.Rule.Above == 80 },
 				} {
-					got, want := e.stood(log.outlineOf(&e).turns, which, hindsight, 0), e.stood(e.Events, which, hindsight, 0)
-					if !slices.Equal(got, want) || log.PeakOf(&e) != e.Peak() {
-						t.Fatalf("seed %d, at %d s, test %d: stood %v with peak %v, want %v with %v", seed, at, i, got, log.PeakOf(&e), want, e.Peak())
+					if got, want := e.stood(log.outlineOf(&e), which), e.stood(e.Events, which); !slices.Equal(got, want) {
+						t.Fatalf("seed %d, at %d s, test %d: stood %v, want %v", seed, at, i, got, want)
 					}
 				}
 			}
@@ -48,7 +47,7 @@ func TestAFloodOfDaysIsNotWalkedForEachWindow(t *testing.T) {
 	for at := 0; at < 3*86400; at += 60 {
 		log.Add(metBy(at, "a", api.LevelWarning, 80, 100+float64(at%7)))
 	}
-	if stood := log.Stood(seconds(200_000, 200_000), func(*Event) bool { looked++; return true }); len(stood) != 1 || looked != 1 {
+	if stood, _ := log.stood(seconds(200_000, 200_000), func(*Event) bool { looked++; return true }); len(stood) != 1 || looked != 1 {
 		t.Errorf("it stood %v, by %d records", stood, looked)
 	}
 }

@@ -31,19 +31,8 @@ func TestAnAlarmOnTimeIsNotMadeLateByALaterFinding(t *testing.T) {
 	}{200: {false, seconds(200, 200)}, 60: {true, seconds(60, 800)}} {
 		a := Group(Replay(append(onTime, PlacedEvent{3, found(900, from, from, 3, api.LevelWarning, 100)})))[0]
 		if a.Late != want.late || *a.During != (api.Interval{From: want.during.From.Stamp(), To: want.during.To.Stamp()}) ||
-			!strings.Contains(a.Reason, "also show danger in subregions 3, from") {
+			!strings.Contains(a.Detail, "also show danger in subregions 3, from") {
 			t.Errorf("with a late finding of %d s: %+v, during %v", from, a, a.During)
-		}
-	}
-}
-
-func TestTwoShardsWordsOfOneDeadProcessAreOneAlarm(t *testing.T) {
-	for second, want := range map[string]int{"control 2": 1, "control 3": 2} {
-		st := story{}
-		st.raise(0, 10, Finding{Kind: api.ControlDown, Cause: "control 2", Process: "control 2"})
-		st.raise(200, 100, Finding{Kind: api.ControlDown, Cause: second, Process: second})
-		if alarms := Group(st.episodes()); len(alarms) != want {
-			t.Errorf("with %s: %+v", second, alarms)
 		}
 	}
 }

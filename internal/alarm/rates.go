@@ -37,11 +37,11 @@ func faster(fastest, r *api.LocalRate) *api.LocalRate {
 	return fastest
 }
 
-// describeRates fills in the rates of an alarm that has a peak, and adds them to its reason.
+// describeRates fills in the rates of an alarm that has a peak, and adds them to its detail.
 func (in Incident) describeRates(a *api.Alarm) {
 	for i := range in {
 		var last *api.LocalRate
-		for _, r := range in[i].summary().rates {
+		for _, r := range in[i].sum.rates {
 			if r.kind == a.Peak.Kind {
 				a.Rise, a.Fastest, last = max(a.Rise, r.rise), faster(a.Fastest, r.fastest), r.last
 			}
@@ -56,9 +56,9 @@ func (in Incident) describeRates(a *api.Alarm) {
 	}
 	unit := api.Units[a.Peak.Kind]
 	if r := a.Rate; r != nil {
-		a.Reason += fmt.Sprintf(" The readings at km %v were %s.", &r.KM, r.Text(unit))
+		a.Detail += fmt.Sprintf(" The readings at km %v were %s.", &r.KM, r.Text(unit))
 	}
 	if r := a.Fastest; r != nil && r != a.Rate {
-		a.Reason += fmt.Sprintf(" At their fastest, those at km %v were %s.", &r.KM, r.Text(unit))
+		a.Detail += fmt.Sprintf(" At their fastest, those at km %v were %s.", &r.KM, r.Text(unit))
 	}
 }

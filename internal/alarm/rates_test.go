@@ -26,11 +26,11 @@ func TestAnAlarmDatesItsRatesAndGivesThatOfItsWorstPlace(t *testing.T) {
 		"The readings at km 2-2.1 were rising by 9.0 ± 4.0 kPa a minute from 1970-01-01 00:00:00 to 00:00:08 UTC.",
 		"At their fastest, those at km 1.5-1.6 were rising by 30.0 ± 4.0 kPa a minute from 1970-01-01 00:00:00 to 00:00:01 UTC.",
 	} {
-		if !strings.Contains(a.Reason, want) {
-			t.Errorf("no %q in %q", want, a.Reason)
+		if !strings.Contains(a.Detail, want) {
+			t.Errorf("no %q in %q", want, a.Detail)
 		}
 	}
-	if a := Incident(Replay([]PlacedEvent{rated(1, 3, api.Steady, 3.5)})).Alarm(); a.Rise != 0 || a.Fastest != nil || !strings.Contains(a.Reason, "steady to within 7.5 kPa") {
+	if a := Incident(Replay([]PlacedEvent{rated(1, 3, api.Steady, 3.5)})).Alarm(); a.Rise != 0 || a.Fastest != nil || !strings.Contains(a.Detail, "steady to within 7.5 kPa") {
 		t.Errorf("of noise: %+v", a)
 	}
 }

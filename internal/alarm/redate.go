@@ -46,7 +46,7 @@ func (m moves) add(redate *Event) {
 
 // apply returns an event with its own date moved, and those by which it refers to others.
 func (m moves) apply(recorded *Event) *Event {
-	if m.of(recorded.At) == recorded.At && m.of(recorded.Of) == recorded.Of && !slices.ContainsFunc(recorded.Shown, func(a Ask) bool { return m.of(a.At) != a.At }) {
+	if m.of(recorded.At) == recorded.At && m.of(recorded.Of) == recorded.Of && !slices.ContainsFunc(recorded.Shown, func(s Shown) bool { return m.of(s.At) != s.At }) {
 		return recorded
 	}
 	ev := *recorded

@@ -45,12 +45,17 @@ func (l *Log) replay(from roster.Time) []Episode {
 	return r.all
 }
 
-// standingFrom returns the events from a time on that have not been withdrawn, with their dates put right, in order.
+// standingFrom returns the events from a time on, with their dates put right, in order. One that has been withdrawn only counts towards its alarm's version.
 func (l *Log) standingFrom(from roster.Time) (events []*Event) {
 	for _, ev := range l.events {
-		if l.moved.of(ev.At) >= from && ev.Step != Redate && !ev.ForEarlier && (ev.Action == nil || !l.withdrawn[*ev.Action]) {
-			events = append(events, l.moved.apply(ev))
+		if l.moved.of(ev.At) < from || ev.Step == Redate || ev.ForEarlier {
+			continue
 		}
+		if ev.Action != nil && l.withdrawn[*ev.Action] {
+			ev = new(*ev)
+			ev.Step = Withdraw
+		}
+		events = append(events, l.moved.apply(ev))
 	}
 	slices.SortFunc(events, func(a, b *Event) int {
 		if order := cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.At, b.At), cmp.Compare(a.Step, b.Step), cmp.Compare(a.Cause, b.Cause)); order != 0 {
@@ -81,11 +86,15 @@ func (r *replaying) take(ev *Event) {
 	for i >= first && !r.all[i].concerns(ev) {
 		i--
 	}
+	if i >= first && ev.Step == Raise && !ev.Sequel && r.all[i].Open() && ev.Home.Since > r.all[i].Home.Since {
+		r.apply(i, &Event{At: ev.At, Step: handOver, Finding: Finding{Kind: ev.Kind}})
+		i = first - 1
+	}
 	if i < first && ev.Step == Raise {
 		if ev.Sequel {
 			return // another replica had just ended it
 		}
-		i, r.all = len(r.all), append(r.all, Episode{Kind: ev.Kind, Subregion: r.subregion, Opened: ev.At, Closed: roster.Never})
+		i, r.all = len(r.all), append(r.all, Episode{Kind: ev.Kind, Subregion: r.subregion, Home: ev.Home, Opened: ev.At, Closed: roster.Never})
 	}
 	if i >= first {
 		r.apply(i, ev)
@@ -109,7 +118,9 @@ func (r *replaying) apply(i int, ev *Event) {
 
 // cleared reports whether an operator has cleared a cheat since the given act of cheating.
 func cleared(episodes []Episode, who message.Name, deed roster.Time) bool {
-	return slices.ContainsFunc(episodes, func(e Episode) bool { return !e.Open() && e.Closed >= deed && slices.Contains(e.Proven, who) })
+	return slices.ContainsFunc(episodes, func(e Episode) bool {
+		return !e.Open() && !e.handedOver() && e.Closed >= deed && slices.Contains(e.Proven, who)
+	})
 }
 
 // ofKind returns some of a subregion's episodes.

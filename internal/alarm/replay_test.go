@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 )
 
 // PlacedEvent is an event with the subregion whose log has it.
@@ -69,7 +70,7 @@ func TestAnOutageOfNeighboursSaysThatTheirSensorsAreUnheard(t *testing.T) {
 		for _, s := range []int{1, second} {
 			st.raise(s, 10, Finding{Kind: api.NodeDown, Extent: Extent{Level: LevelDown}})
 		}
-		if a := st.only(t); strings.Contains(a.Reason, "not known") != want {
+		if a := st.only(t); strings.Contains(a.Detail, "not known") != want {
 			t.Errorf("nodes 1 and %d: %q", second, a.Reason)
 		}
 	}
@@ -80,7 +81,7 @@ func TestARedatedAlarmKeepsItsIDAndItsAnswer(t *testing.T) {
 	l, down := NewLog(1), Finding{Kind: api.NodeDown, Extent: Extent{Level: LevelDown}}
 	add := func(ev *Event) {
 		l.Order(ev)
-		l.Number(ev, true, 0)
+		Block{roster.Block{Span: roster.Span{First: 1, Last: 1}}, func(int) *Log { return l }}.Place(1, ev)
 		l.Add(*ev)
 	}
 	add(l.Raise(at(hour), down))
@@ -92,7 +93,7 @@ func TestARedatedAlarmKeepsItsIDAndItsAnswer(t *testing.T) {
 	add(l.End(at(20), api.NodeDown, "", 0))
 	add(l.Raise(at(hour), down))
 	all := Group(l.Episodes())
-	if len(all) != 2 || all[0].ID != "node-down-1-1" || all[0].Opened != at(10).Stamp() || all[0].Acknowledged == nil || *all[0].Closed != at(20).Stamp() {
+	if len(all) != 2 || all[0].ID != "node-down-1-3600" || all[0].Opened != at(10).Stamp() || all[0].Acknowledged == nil || *all[0].Closed != at(20).Stamp() {
 		t.Fatalf("%+v", all)
 	}
 	if all[1].Opened != at(hour).Stamp() || all[1].Acknowledged != nil || l.Redating(at(hour)) != nil {

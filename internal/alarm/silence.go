@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/alarm/cell"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -107,7 +108,7 @@ func SilenceFinding(sensors roster.Density, s, unheard, stopped int, clearPath b
 // open. Where sensors are sparse, groups come and go, and each would otherwise be a new alarm.
 // The loss of nearly all of them is no such drift.
 func SilenceHold(sensors roster.Density, e *Episode) time.Duration {
-	if e != nil && sensors.InRange(e.Subregion) < enoughInRange && 4*e.lastAsk().Size < 3*sensors.In(e.Subregion) {
+	if e != nil && sensors.InRange(e.Subregion) < enoughInRange && 4*e.worst().Size < 3*sensors.In(e.Subregion) {
 		return 2 * driftTime
 	}
 	return 0
@@ -134,14 +135,31 @@ func RadioPatience(sensors roster.Density, s int) time.Duration {
 	return time.Duration(min(1, shortfall/2) * float64(driftTime))
 }
 
-// lastCluster returns the latest Newly of a silence episode, to follow its reason.
-func (e *Episode) lastCluster() string {
-	for i := len(e.Events) - 1; i >= 0 && e.Kind == api.Silence; i-- {
-		if newly := e.Events[i].Newly; newly != "" {
-			return " " + newly
+// Locate gives a silence's finding its cells, from where its sensors were last heard. A cell is open
+// if it has a part of a patch, so that sensors which die one by one beside a cluster ask nobody. Each further patch in it is a step.
+func (f *Finding) Locate(plan *roster.Plan, s int, unheard []api.Sensor) {
+	unheard = slices.DeleteFunc(slices.Clone(unheard), func(o api.Sensor) bool { return o.LastHeard == nil })
+	slices.SortFunc(unheard, func(a, b api.Sensor) int { return cmp.Compare(a.X, b.X) })
+	counts, inPatch := make([]int, plan.Cells()), make([]bool, plan.Cells())
+	cellOf := func(o api.Sensor) int { return plan.CellOf(plan.Cell(s, o.X/1000)) }
+	for i, o := range unheard {
+		if counts[cellOf(o)]++; i >= patchSensors-1 && o.X-unheard[i+1-patchSensors].X <= plan.Range {
+			inPatch[cellOf(unheard[i-patchSensors/2])] = true
 		}
 	}
-	return ""
+	f.Cells, f.Along = cell.None(plan.Cells()), Along(plan, s)
+	for c, count := range counts {
+		if inPatch[c] {
+			f.Cells = f.Cells.With(1+c, cell.Step(count/patchSensors))
+		}
+	}
+}
+
+// Along returns the length of subregion s.
+func Along(plan *roster.Plan, s int) (km api.KMRange) {
+	km.From, _ = plan.CellKM(s, 0)
+	_, km.To = plan.CellKM(s, plan.Cells()-1)
+	return km
 }
 
 // LastHeardAt returns the length of levee in which some sensors were last heard.

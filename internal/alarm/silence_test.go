@@ -2,11 +2,11 @@ package alarm
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/alarm/cell"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -65,7 +65,7 @@ func TestWhichSilenceIsACluster(t *testing.T) {
 			t.Fatal(err)
 		}
 		own := slices.DeleteFunc(slices.Clone(tc.silent), func(s api.Sensor) bool { return s.Subregion != 1 })
-		if got := Clustered(plan.AsPlanned(), now, 1, own, without(tc.silent, own)); got != tc.want {
+		if got := Clustered(plan.AsPlanned(), now, 1, own, slices.DeleteFunc(slices.Clone(tc.silent), func(s api.Sensor) bool { return s.Subregion == 1 })); got != tc.want {
 			t.Errorf("%s: got %v", tc.name, got)
 		}
 	}
@@ -95,14 +95,6 @@ func TestSparseSensorsAreNeverSaidToHaveStopped(t *testing.T) {
 	}
 }
 
-func TestALaterRecordKeepsTheLatestClustersPlace(t *testing.T) {
-	const place = "The latest cluster was at km 0.29."
-	l := logOf(Event{Step: Raise, Finding: silence(100)}, Event{Step: Raise, Finding: silence(104), Round: 1, Newly: place}, Event{Step: Raise, Finding: silence(104)})
-	if reason := Group(l.Episodes())[0].Reason; !strings.Contains(reason, place) {
-		t.Errorf("it says %q", reason)
-	}
-}
-
 func TestRetiringTheDeadDelaysNoAlarm(t *testing.T) {
 	c := roster.DefaultConfig(1, 2)
 	c.Sensors = []int{200, 1}
@@ -118,5 +110,48 @@ func TestRetiringTheDeadDelaysNoAlarm(t *testing.T) {
 	}
 	if wait := RadioPatience(left(0), 1); wait != driftTime {
 		t.Errorf("with one planned and none left, a dead radio waits for %v", wait)
+	}
+}
+
+func TestASilencesCellsAreThoseOfItsPatches(t *testing.T) {
+	plan, err := roster.NewPlan(roster.DefaultConfig(0, 3))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for want, places := range map[cell.Steps][]float64{
+		"......": {510, 620, 730, 840, 950},
+		"..1...": {510, 620, 630, 640, 950},
+		"...0..": {695, 702, 705},
+		".3...9": slices.Concat(slices.Repeat([]float64{550}, 10), slices.Repeat([]float64{950}, 28)),
+	} {
+		var unheard []api.Sensor
+		for _, x := range places {
+			unheard = append(unheard, api.Sensor{Subregion: 1, X: x, LastHeard: new(api.Time(1))})
+		}
+		f := silence(len(unheard))
+		if f.Locate(plan, 1, unheard); f.Cells != want {
+			t.Errorf("at %v m, the cells are %q", places, f.Cells)
+		}
+	}
+}
+
+func TestSensorsThatComeBackAndThenDrownAskAgain(t *testing.T) {
+	for _, step := range []Step{Acknowledge, Clear} {
+		l, many, few := NewLog(1), silence(90), silence(10)
+		many.Cells, few.Cells = ".99933", "....3."
+		keep(l.Raise(at(0), many), l)
+		stale := l.Episodes()[0]
+		l.Add(*stale.Answer(at(1), step, api.Action{}))
+		for second := 10; second < 600; second++ {
+			keep(l.Raise(at(second), few), l)
+		}
+		if !l.Latest(api.Silence).Answered() || len(l.events) > 3 {
+			t.Fatalf("step %d: after %d records, it is %+v", step, len(l.events), l.Latest(api.Silence))
+		}
+		keep(l.Raise(at(600), many), l)
+		l.Add(*stale.Answer(at(601), step, api.Action{}))
+		if e := l.Latest(api.Silence); !e.Open() || e.Answered() {
+			t.Errorf("step %d: %+v", step, e)
+		}
 	}
 }

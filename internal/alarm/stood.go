@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -18,35 +17,15 @@ const (
 	lateSlack = sameFlood / 2
 )
 
-// DangerAsks returns those that were made about some time, on time or late.
-func (l *Log) DangerAsks(during Span) (asks []danger.Ask) {
-	for _, ev := range l.asking {
-		for _, a := range ev.Asks {
-			if during.Has(a.At) {
-				asks = append(asks, a)
-			}
-		}
-	}
-	return asks
-}
-
-// NextRound returns the Round for a danger's Raise that has Asks.
-func (l *Log) NextRound() int { return l.round + 1 }
-
-// Stood returns the times, around a given one, for which some of a danger's Raises have stood. which must not tell apart two that are alike.
-func (l *Log) Stood(during Span, which func(*Event) bool) []Span {
-	spans, _ := l.stood(during, which, 0, 0)
-	return spans
-}
-
-func (l *Log) stood(during Span, which func(*Event) bool, lead, slack time.Duration) (spans []Span, in Incident) {
+// stood returns the times, around a given one, for which some of a danger's Raises have stood. which must not tell apart two that are alike.
+func (l *Log) stood(during Span, which func(*Event) bool) (spans []Span, in Incident) {
 	for _, episodes := range [][]Episode{l.OfKind(api.Danger), l.OfKind(LateDanger)} {
 		for i := range episodes {
 			e := &episodes[i]
 			if lasted := e.Lasted(); lasted.To < during.From || e.Kind == LateDanger && lasted.From > during.To {
 				continue
 			}
-			if own := slices.DeleteFunc(e.stood(l.outlineOf(e).turns, which, lead, slack), func(s Span) bool { return !s.Overlaps(during) }); len(own) > 0 {
+			if own := slices.DeleteFunc(e.stood(l.outlineOf(e), which), func(s Span) bool { return !s.Overlaps(during) }); len(own) > 0 {
 				spans, in = append(spans, own...), append(in, *e)
 			}
 		}
@@ -56,7 +35,7 @@ func (l *Log) stood(during Span, which func(*Event) bool, lead, slack time.Durat
 
 // StoodThroughout returns the episodes that between them have shown such a danger for all of some time, or nil.
 func (l *Log) StoodThroughout(during Span, level int, like *api.Peak) Incident {
-	spans, in := l.stood(during, func(ev *Event) bool { return ev.Shows(level, like) }, hindsight, lateSlack)
+	spans, in := l.stood(during, func(ev *Event) bool { return ev.Shows(level, like) })
 	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
 	for _, s := range spans {
 		if s.From > during.From {
@@ -69,45 +48,25 @@ func (l *Log) StoodThroughout(during Span, level int, like *api.Peak) Incident {
 	return nil
 }
 
-// Repeats reports whether some late asks, if there are any, only remind of times in which the incident was reminding, and has been answered since.
-func (in Incident) Repeats(asks []danger.Ask, remind time.Duration) bool {
-	if len(asks) > 0 && slices.ContainsFunc(in, func(e Episode) bool { return !e.Answered() }) {
-		return false
-	}
-	return !slices.ContainsFunc(asks, func(late danger.Ask) bool {
-		before, after := false, false
-		for i := range in {
-			for _, made := range in[i].Asks {
-				for _, a := range made.Shows {
-					if in[i].Kind == api.Danger && danger.SameClass(a.Rule, late.Rule) && a.At.Sub(late.At).Abs() <= remind {
-						before, after = before || a.At < late.At, after || a.At > late.At
-					}
-				}
-			}
-		}
-		return !late.Reminder || !before || !after
-	})
-}
-
-// stood has a Raise on time count from lead before it, and a late one for slack longer at each end.
-func (e *Episode) stood(turns []*Event, which func(*Event) bool, lead, slack time.Duration) (spans []Span) {
+// stood has a Raise on time count from hindsight before it, and a late one for lateSlack longer at each end.
+func (e *Episode) stood(turns []*Event, which func(*Event) bool) (spans []Span) {
 	// standing has each such cause's place in spans.
 	standing := map[string]int{}
 	for _, ev := range turns {
 		at, stands := standing[ev.Cause]
 		switch such := ev.Step == Raise && which(ev); {
 		case such && e.Kind == LateDanger:
-			spans = append(spans, ev.During.Widen(slack))
+			spans = append(spans, ev.During.Widen(lateSlack))
 		case such && !stands:
 			standing[ev.Cause] = len(spans)
 			// It was shown from when it was recorded, which a wrong clock may have put far ahead.
-			shown := max(ev.Judged(), min(ev.At, ev.Judged().Add(lead)))
-			spans = append(spans, Span{From: shown.Add(-lead), To: roster.Never})
+			shown := max(ev.Judged(), min(ev.At, ev.Judged().Add(hindsight)))
+			spans = append(spans, Span{From: shown.Add(-hindsight), To: roster.Never})
 		case such:
 		case stands && (ev.Step == End || ev.Step == Raise):
 			spans[at].To = ev.Judged()
 			delete(standing, ev.Cause)
-		case ev.Step == Clear && ev.At >= e.Closed:
+		case (ev.Step == Clear || ev.Step == handOver) && ev.At >= e.Closed:
 			// An operator has seen no more than the readings that had arrived.
 			for _, at := range standing {
 				spans[at].To = min(ev.At, e.renewedBefore(ev, which).Add(RenewLatest))

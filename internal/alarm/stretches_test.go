@@ -1,7 +1,6 @@
 package alarm
 
 import (
-	"strings"
 	"testing"
 
 	"example.com/levee/api"
@@ -10,12 +9,12 @@ import (
 var stretches = api.Stretches{{Name: "North", Subregions: api.Span(0, 5)}, {Name: "Pump house", Subregions: api.Span(2, 3)}}
 
 // outageAcrossStretches is in subregions 1 and 2.
-func outageAcrossStretches(marksPartly bool) Incident {
+func outageAcrossStretches() Incident {
 	var episodes []Episode
 	for _, s := range []int{1, 2} {
 		l := NewLog(s)
 		ev := l.Raise(at(0), down(""))
-		ev.Stretches, ev.MarksPartly = stretches.Holding(s), marksPartly
+		ev.Stretches = stretches.Holding(s)
 		l.Add(*ev)
 		episodes = append(episodes, l.Episodes()...)
 	}
@@ -23,19 +22,9 @@ func outageAcrossStretches(marksPartly bool) Incident {
 }
 
 func TestAStretchThatHoldsOnlySomeSubregionsIsMarked(t *testing.T) {
-	for _, got := range []string{listed(outageAcrossStretches(false), 0).Alarm().Place(), stretches.Name(api.Span(1, 2))} {
+	for _, got := range []string{listed(outageAcrossStretches(), 0).Alarm().Place(), stretches.Name(api.Span(1, 2))} {
 		if got != "subregions 1-2 (North, partly Pump house)" {
 			t.Errorf("got %q", got)
-		}
-	}
-}
-
-// A notice of an earlier release keeps its words.
-func TestAWebhookEventMarksAStretchThatHoldsOnlySomeSubregions(t *testing.T) {
-	for ofThisRelease, want := range map[bool]string{true: "1-2 (North, partly Pump house)", false: "1-2 (North, Pump house)"} {
-		n := outageAcrossStretches(ofThisRelease).Notices("n")[0]
-		if !strings.Contains(n.Text, want) || (len(n.Alarm.PartlyIn) == 1) != ofThisRelease {
-			t.Errorf("got %+v", n)
 		}
 	}
 }

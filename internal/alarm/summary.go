@@ -9,20 +9,21 @@ import (
 // A flood of a week has thousands of events in each subregion, and is described anew at each of them.
 // So an episode sums its events up as they come, and to describe it reads none of them again.
 
-// summary is what an episode's first so many events add up to. Copies share its slices, of which only actions is ever appended to in place.
+// summary is what an episode's events add up to. Copies share its slices, of which only actions is ever appended to in place.
 type summary struct {
-	events, asks int
-	// actions are those that acknowledged the episode, and unanswered the asks that none of them covers.
-	actions    []*api.Action
-	unanswered []Ask
-	// ever is where its findings have been.
-	ever whereabouts
-	peak *api.Peak
+	// actions are those that acknowledged the episode.
+	actions []*api.Action
+	// ever is where its findings have been, and placed the length of those that rest on no reading without a place.
+	ever   whereabouts
+	placed api.KMRange
+	// largest is the highest Size since it last eased.
+	largest int
+	// along is the subregion, if a finding has had cells along it.
+	along api.KMRange
+	peak  *api.Peak
 	// met has the ends of the first and the last window in which a rule was recorded as met.
 	met   Span
 	rates []rates
-	// marksPartly says that one of the events does.
-	marksPartly bool
 }
 
 // whereabouts is what some findings are about.
@@ -40,31 +41,18 @@ func (w *whereabouts) add(f *Finding) {
 	}
 }
 
-// summary takes in any events that the episode was given without apply, as by another process.
-func (e *Episode) summary() summary {
-	s := e.sum
-	for ; s.events < len(e.Events); s.events++ {
-		ev := e.Events[s.events]
-		for ; s.asks < len(e.Asks) && e.Asks[s.asks].At <= ev.At; s.asks++ {
-			s.unanswered = append(slices.Clip(s.unanswered), e.Asks[s.asks])
-		}
-		s.add(ev)
-	}
-	return s
-}
-
 func (s *summary) add(ev *Event) {
 	m := ev.Measure
-	s.marksPartly = s.marksPartly || ev.MarksPartly
-	switch {
-	case ev.Step == Raise:
-		if s.ever.add(&ev.Finding); m == nil || !m.Unmet && m.Hold == NotHeld || s.events == 0 {
+	if s.along = s.along.Join(ev.Along); ev.Step == Raise {
+		if s.largest = max(s.largest, ev.Size); ev.Eased {
+			s.largest = ev.Size
+		}
+		if s.ever.add(&ev.Finding); m == nil || !m.Unplaced {
+			s.placed = s.placed.Join(ev.KM)
+		}
+		if m == nil || !m.Unmet && m.Hold == NotHeld || s.met == (Span{}) {
 			s.met = s.met.Join(Span{From: ev.Judged(), To: ev.Judged()})
 		}
-	// To clear what nobody had acknowledged acknowledges it.
-	case ev.Step == Acknowledge || ev.Step == Clear && len(s.unanswered) > 0:
-		s.actions = append(s.actions, ev.Action)
-		s.unanswered = slices.DeleteFunc(slices.Clone(s.unanswered), ev.covers)
 	}
 	if m != nil && m.Peak != nil {
 		if s.rates = withRatesOf(m, s.rates); m.Peak.Beats(s.peak) {
@@ -73,9 +61,18 @@ func (s *summary) add(ev *Event) {
 	}
 }
 
-// detach lets a copy of an episode take events without changing the original.
-func (e *Episode) detach() {
-	e.Standing, e.Doubts = slices.Clone(e.Standing), slices.Clone(e.Doubts)
-	e.Events, e.Asks, e.sum.actions = slices.Clip(e.Events), slices.Clip(e.Asks), slices.Clip(e.sum.actions)
-	e.Suspects, e.Proven = slices.Clip(e.Suspects), slices.Clip(e.Proven)
+// length returns where the trouble is or asks, or has ever been. Readings that were carried without a
+// place widen a danger to its whole subregion only while it stands on them, or if it has had no others.
+func (e *Episode) length(ever bool) api.KMRange {
+	km := e.whereabouts(ever).km
+	if (ever || e.Kind == LateDanger && e.Open()) && e.sum.placed != (api.KMRange{}) {
+		km = e.sum.placed
+	}
+	found := km
+	for _, c := range e.cells(ever) {
+		if !c.Unplaced && (c.Asks || ever) && (c.KM.To <= found.From || found.To < c.KM.From) {
+			km = km.Join(c.KM)
+		}
+	}
+	return km
 }

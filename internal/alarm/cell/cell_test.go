@@ -1,191 +1,111 @@
 package cell
 
 import (
-	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
-	"strings"
 	"testing"
-	"time"
 
-	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
 )
 
-const calmFor, remind = 30 * time.Second, 30 * time.Minute
-
-// desk follows one row, and acknowledges whatever asks.
-type desk struct {
-	row   Row
-	now   roster.Time
-	shown map[string]Shown
-}
-
-func newDesk() *desk { return &desk{now: roster.Time(remind), shown: map[string]Shown{}} }
-
-// after judges the same verdicts every 5 s, and returns what has asked, as in "action 2 opened".
-func (d *desk) after(length time.Duration, verdicts ...Verdict) string {
-	var asked []string
-	for until := d.now.Add(length); d.now < until; {
-		d.now = d.now.Add(5 * time.Second)
-		d.row = d.row.Next(d.now, verdicts, calmFor)
-		for level, cells := range [][]Cell{d.row.Warning, d.row.Action} {
-			for i, c := range cells {
-				name := fmt.Sprint([]string{"warning ", "action "}[level], i)
-				if reason := c.Asks(d.shown[name], d.now, remind); reason != DoesNotAsk {
-					asked = append(asked, name+" "+[]string{Opened: "opened", Rose: "rose", Reminder: "reminds"}[reason])
-					d.shown[name] = c.Show(d.now)
-				}
-			}
-		}
-	}
-	return strings.Join(asked, ", ")
-}
-
-// water is a window under a limit of 80 kPa. Each cell has 80 readings, and the given ones, each of another sensor.
-// The rule is met by 3 readings beyond the limit, and has ceased with none.
-func water(level api.Level, kPa ...[]Size) Verdict {
-	v, beyond := Verdict{Level: level, Limit: 800, Count: 3, Places: make([]Place, 4)}, 0
-	for i := range 3 {
-		v.Places[i].Heard = 80
-	}
-	for i, sizes := range kPa {
-		for sensor, size := range sizes {
-			v.Places[i].Beyond++
-			v.Places[i].Worst.Add(roster.SensorID(sensor), 10*size)
-			beyond++
-		}
-	}
-	v.Met, v.Ceased = beyond >= v.Count, beyond == 0
-	return v
-}
-
-func TestStories(t *testing.T) {
-	type scene struct {
-		lasts    time.Duration
-		verdicts []Verdict
-		asks     string
-	}
-	warn := func(kPa ...[]Size) []Verdict { return []Verdict{water(api.LevelWarning, kPa...)} }
-	boil, dry := []Size{90, 95, 100, 100}, warn()
-	grave := append(warn(boil), water(api.LevelAction, boil))
-	eased := append(warn(boil), water(api.LevelAction))
-	drowned, doubted := warn(), warn()
-	drowned[0].Places[0].Heard, doubted[0].Ceased = 0, false
-	for name, scenes := range map[string][]scene{
-		"a second boil asks, and a stray reading does not": {
-			{time.Minute, warn(boil, []Size{85}), "warning 0 opened"},
-			{time.Minute, warn(boil, nil, boil), "warning 2 opened"},
-		},
-		"a small boil beside a large one asks": {
-			{time.Minute, warn(slices.Repeat(boil, 10), boil), "warning 0 opened, warning 1 opened"},
-		},
-		"two liars hide no growth": {
-			{time.Minute, warn([]Size{900, 900, 90}), "warning 0 opened"},
-			{time.Minute, warn([]Size{900, 900, 125}), "warning 0 rose"},
-			{time.Minute, warn([]Size{900, 900, 90}), ""},
-			{time.Minute, warn([]Size{900, 900, 159}), ""},
-			{time.Minute, warn([]Size{900, 900, 160}), "warning 0 rose"},
-		},
-		"easing asks nobody, and a return to action does": {
-			{time.Minute, grave, "warning 0 opened, action 0 opened"},
-			{time.Minute, eased, ""},
-			{time.Minute, grave, "action 0 opened"},
-		},
-		"only a whole calm ends a generation": {
-			{time.Minute, warn(boil), "warning 0 opened"},
-			{20 * time.Second, dry, ""},
-			{time.Minute, warn(boil), ""},
-			{time.Minute, dry, ""},
-			{time.Minute, warn(boil), "warning 0 opened"},
-		},
-		"missing data closes nothing": {
-			{time.Minute, warn(boil), "warning 0 opened"},
-			{remind, drowned, "warning 0 reminds"},
-			{remind, doubted, "warning 0 reminds"},
-			{remind, nil, "warning 0 reminds"},
-		},
-		"readings with no place raise no placed cell's step": {
-			{time.Minute, warn(boil), "warning 0 opened"},
-			{time.Minute, warn(nil, nil, nil, []Size{130, 130, 130}), "warning 3 opened"},
-			{time.Minute, warn([]Size{130, 130, 130}), "warning 0 rose"},
-		},
+func TestACellAsksWhenItOpensRisesOrRemindsAndNeverElse(t *testing.T) {
+	var r Row
+	for i, step := range []struct {
+		found    Steps
+		reminder roster.Time
+		closes   bool
+		why      Reason
+		asking   Steps
+	}{
+		{found: ".00.", why: Opened, asking: ".00."},
+		{found: ".0.."},
+		{found: ".01.", why: Rose, asking: "..1."},
+		{found: ".00."},
+		{found: ".2.0", why: Spread, asking: ".2.0"},
+		{reminder: 100, why: Reminder, asking: ".210"},
+		{reminder: 100},
+		{closes: true},
+		{reminder: 200},
+		{found: ".0..", why: Opened, asking: ".0.."},
 	} {
-		t.Run(name, func(t *testing.T) {
-			d := newDesk()
-			for i, s := range scenes {
-				if asks := d.after(s.lasts, s.verdicts...); asks != s.asks {
-					t.Errorf("scene %d asks %q, want %q", i, asks, s.asks)
+		why := DoesNotAsk
+		switch {
+		case step.closes:
+			r.Closed = true
+		case step.reminder == 0:
+			_, why = r.Raise(roster.Time(1+i), step.found)
+		case r.Remind(step.reminder):
+			why = Reminder
+		}
+		if why != step.why || r.Asks() != step.asking.Any() || r.Asks() && r.Asking() != step.asking {
+			t.Errorf("step %d: it asks for reason %d, in %q", i, why, r.Asking())
+		}
+		r.Acknowledge(r.Show())
+	}
+	if r.Highest != ".210" {
+		t.Errorf("its highest steps are %q", r.Highest)
+	}
+}
+
+// Acknowledgements of any age come at random. A row is quiet just if, for each cell, one of them has shown all that it now has.
+func TestAnAcknowledgementCoversOnlyWhatWasShown(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var r Row
+		var views, given []Shown
+		for now := roster.Time(1); now < 60; now++ {
+			switch choice := random.IntN(10); {
+			case choice < 4 || views == nil:
+				r.Raise(now, None(3).With(random.IntN(4), Step(random.IntN(3))))
+			case choice == 4:
+				r.Closed = true
+			case choice == 5:
+				r.Remind(now)
+			default:
+				given = append(given, views[len(views)-1-random.IntN(min(4, len(views)))])
+				r.Acknowledge(given[len(given)-1])
+			}
+			views = append(views, r.Show())
+			seen, reminded := Steps(""), r.Reminded == 0
+			for _, shown := range given {
+				if shown.Generation == r.Generation {
+					seen, reminded = seen.Join(shown.Steps), reminded || shown.Reminded == r.Reminded
 				}
 			}
-		})
-	}
-}
-
-func TestARuleThatIsMetAlwaysHasAnOpenCellOfItsLevel(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	d := newDesk()
-	for range 20_000 {
-		verdicts := make([]Verdict, 1+random.IntN(3))
-		for i := range verdicts {
-			v := Verdict{Level: []api.Level{api.LevelWarning, api.LevelAction}[random.IntN(2)], Extent: Extent(random.IntN(3)), Count: 1 + random.IntN(9)}
-			v.Met = random.IntN(8) == 0
-			v.Ceased = !v.Met
-			for range 4 {
-				v.Places = append(v.Places, Place{Heard: random.IntN(9), Beyond: random.IntN(4), Centre: random.IntN(6) == 0})
-			}
-			verdicts[i] = v
-		}
-		d.after(time.Duration(1+random.IntN(8))*5*time.Second, verdicts...)
-		for _, v := range verdicts {
-			cells := d.row.Warning
-			if v.Level == api.LevelAction {
-				cells = d.row.Action
-			}
-			if v.Met && !slices.ContainsFunc(cells, Cell.Open) {
-				t.Fatalf("%+v is met, and the row is %+v", v, d.row)
+			if want := r.Steps.Passes(seen) || !reminded; r.Asks() != want {
+				t.Fatalf("seed %d, at %d: %+v after %+v", seed, now, r, given)
 			}
 		}
 	}
 }
 
-func TestTheStepGoesByTheThirdWorstSensor(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 4))
-	for range 2000 {
+func TestAStepGoesByTheThirdWorstSensor(t *testing.T) {
+	for name, c := range map[string]struct {
+		limit Size
+		sizes map[roster.SensorID][]Size
+		want  Step
+	}{
+		"two liars":                {800, map[roster.SensorID][]Size{1: {9000, 9000}, 2: {9000}, 3: {900}, 4: {850}}, 0},
+		"only two sensors":         {800, map[roster.SensorID][]Size{1: {9000, 9001, 9002}, 2: {9000}}, 0},
+		"three, each at its worst": {800, map[roster.SensorID][]Size{1: {1200, 810}, 2: {810, 1700}, 3: {1300}, 4: {900}}, 1},
+		"twice the limit":          {800, map[roster.SensorID][]Size{1: {1600}, 2: {1600}, 3: {1600}}, 2},
+		"a low limit":              {-200, map[roster.SensorID][]Size{1: {-100}, 2: {-90}, 3: {-20}}, 1},
+		"a limit of zero":          {0, map[roster.SensorID][]Size{1: {65}, 2: {65}, 3: {65}}, 2},
+	} {
 		var w Worst
-		worst := map[roster.SensorID]Size{}
-		for range random.IntN(20) {
-			sensor, size := roster.SensorID(random.IntN(6)), Size(random.IntN(3000))
-			w.Add(sensor, size)
-			worst[sensor] = max(worst[sensor], size)
+		for sensor, sizes := range c.sizes {
+			for _, size := range sizes {
+				w.Add(sensor, size)
+			}
 		}
-		var want Step
-		if sizes := slices.Sorted(maps.Values(worst)); len(sizes) >= 3 {
-			want = Step(max(0, sizes[len(sizes)-3]-800) / 400)
-		}
-		if got := w.step(800); got != want {
-			t.Fatalf("step %d of %v, want %d", got, worst, want)
+		if got := w.Step(c.limit); got != c.want {
+			t.Errorf("%s: step %d", name, got)
 		}
 	}
 }
 
-func TestLowValuesHaveStepsToo(t *testing.T) {
-	for kPa, want := range map[Size]Step{19: 0, 10: 1, 0: 2} {
-		var w Worst
-		for sensor := range roster.SensorID(3) {
-			w.Add(sensor, -10*kPa)
-		}
-		if got := w.step(-200); got != want {
-			t.Errorf("%d kPa under a limit of 20 is step %d, want %d", kPa, got, want)
-		}
-	}
-}
-
-func TestEverySubregionHasCells(t *testing.T) {
-	for length, want := range map[float64]int{20: 1, 150: 2, 500: 5, 10_000: 32} {
-		if got := Count(length); got != want {
-			t.Errorf("%v m has %d cells, want %d", length, got, want)
-		}
+func TestStepsOfAnyLengthCombine(t *testing.T) {
+	a, b := Steps(".1"), Steps("0.2")
+	if a.Join(b) != "012" || b.Beyond(a) != "0.2" || a.Within(b) != "..." || Steps("~\x00").Within("11") != "1." || None(2).With(1, 999) != ".z." || None(2).Any() {
+		t.Errorf("%q, %q, %q", a.Join(b), b.Beyond(a), a.Within(b))
 	}
 }

@@ -1,15 +1,13 @@
-// Package cell decides when a danger asks for attention, from the state of fixed places. It keeps nothing and
-// reads no clock. No process uses it yet: see journal/cells-gate.md.
+// Package cell decides when trouble asks for attention, from the state of fixed places. It reads no clock.
 //
-// A cell is one level of one class of danger, such as high pressure, in about 100 m of a subregion. One further
-// cell of each subregion stands for the readings that have no place, as in an outage.
+// A cell is one trouble at one place: about 100 m of a subregion for a danger or a silence, and otherwise a node or a
+// process. The cells of one trouble in one subregion are a Row. They open one by one, and close together, unless silent sensors are heard again.
 //
 // A cell asks when it opens, when its step passes what was acknowledged, and at a reminder. There is no other case.
 //
 // Invariants:
-//   - While a rule is met, some cell of its level is open where it is met.
-//   - Within one generation a cell's step never falls, and missing data never closes it.
-//   - An acknowledgement covers only the generation and step that were shown.
+//   - Within one generation a cell's step never falls.
+//   - An acknowledgement covers only the generation, the steps and the reminder that were shown.
 //
-// Package danger says whether a rule is met or has ceased. This package never doubts that.
+// See journal/cells-gate.md and journal/cells.md.
 package cell

@@ -1,101 +1,102 @@
 package cell
 
-import (
-	"math"
-	"time"
+import "example.com/levee/internal/proto/roster"
 
-	"example.com/levee/api"
-	"example.com/levee/internal/proto/roster"
+// Row is the cells of one trouble in one subregion. The zero Row has never opened.
+type Row struct {
+	// Generation is when it last opened.
+	Generation roster.Time
+	// Steps are those of that generation. They stay once it has closed, since it asks until somebody has seen them.
+	Steps  Steps
+	Closed bool
+	// Reminded is when its latest reminder fell due, or 0.
+	Reminded roster.Time
+	// Highest has each cell's worst step in any generation.
+	Highest Steps
+	// acknowledged sums up the acknowledgements of this generation.
+	acknowledged Shown
+}
+
+// Shown is what an acknowledgement says of a row. The zero Shown covers nothing.
+type Shown struct {
+	Generation roster.Time
+	Steps      Steps
+	Reminded   roster.Time
+}
+
+// Reason is why a row asks.
+type Reason int
+
+// The reasons. Opened and Spread both open cells: the first of the row, and further ones.
+const (
+	DoesNotAsk Reason = iota
+	Reminder
+	Rose
+	Spread
+	Opened
 )
 
-// A cell is about cellLength metres, unless a subregion would then have more than mostCells.
-const cellLength, mostCells = 100, 32
+// Open reports whether the trouble stands.
+func (r *Row) Open() bool { return r.Steps != "" && !r.Closed }
 
-// Count returns how many cells lie along a subregion of some length in metres. Stored states depend on it.
-func Count(length float64) int { return int(min(max(1, math.Round(length/cellLength)), mostCells)) }
-
-// Row is one subregion's cells for one class of danger, in the order of Verdict.Places. The zero Row is all closed.
-//
-// Each level has cells of its own, and a rule for action counts for both. So a danger that eases to a warning asks
-// nobody, and one that then returns to action opens a cell and asks.
-type Row struct{ Warning, Action []Cell }
-
-// Next returns the row after the window that ends at a given time. It needs a verdict from every rule of the class
-// that is in force, or that opened a cell which is still open. A cell closes once it has been calm for calmFor.
-func (r Row) Next(end roster.Time, verdicts []Verdict, calmFor time.Duration) Row {
-	if len(verdicts) == 0 {
-		return r
+// Raise takes the steps that were found at some time. It returns the cells that ask for that, and why.
+func (r *Row) Raise(at roster.Time, found Steps) (news Steps, why Reason) {
+	r.Highest = r.Highest.Join(found)
+	if !r.Open() {
+		*r = Row{Generation: at, Steps: found, Highest: r.Highest}
+		return found, Opened
 	}
-	var forAction []Verdict
-	for _, v := range verdicts {
-		if v.Level == api.LevelAction {
-			forAction = append(forAction, v)
+	news = found.Beyond(r.Steps)
+	for place := range news.Open() {
+		if _, was := r.Steps.At(place); was {
+			why = max(why, Rose)
+		} else {
+			why = Spread
 		}
 	}
-	w := window{end: end, calmFor: calmFor, widest: widestOf(verdicts)}
-	return Row{Warning: w.advance(r.Warning, verdicts), Action: w.advance(r.Action, forAction)}
+	r.Steps = r.Steps.Join(found)
+	return news, why
 }
 
-// widestOf returns the verdict that sees the most: of those with the nearest limit, the one with the most readings.
-func widestOf(verdicts []Verdict) *Verdict {
-	heard := func(v *Verdict) (sum int) {
-		for _, place := range v.Places {
-			sum += place.Heard
-		}
-		return sum
-	}
-	widest := &verdicts[0]
-	for i := range verdicts {
-		v := &verdicts[i]
-		if v.Limit < widest.Limit || v.Limit == widest.Limit && heard(v) > heard(widest) {
-			widest = v
-		}
-	}
-	return widest
+// Ease begins a generation with the lower steps that were found at some time, and asks nobody. The row must not be asking.
+// It is for a trouble that is known to have left some of its cells, so that its return there asks.
+func (r *Row) Ease(at roster.Time, found Steps) {
+	r.Generation, r.Steps = at, found.Within(r.Steps)
+	r.acknowledged.Steps = r.Steps
 }
 
-// window is what both levels share.
-type window struct {
-	end     roster.Time
-	calmFor time.Duration
-	// widest gives the steps, and says which cells are heard.
-	widest *Verdict
+// Remind takes a reminder, and reports whether the row asks for it. Each replica may give the same one.
+func (r *Row) Remind(due roster.Time) (asks bool) {
+	if asks = r.Open() && r.Reminded != due; asks {
+		r.Reminded = due
+	}
+	return asks
 }
 
-// advance returns the cells of one level, given that level's rules.
-func (w window) advance(cells []Cell, verdicts []Verdict) []Cell {
-	next := make([]Cell, len(w.widest.Places))
-	copy(next, cells)
-	for i, found := range w.findings(verdicts) {
-		var step Step
-		if w.widest.Extent != Mean {
-			step = w.widest.Places[i].Worst.step(w.widest.Limit)
-		}
-		next[i] = next[i].next(w.end, found, step, w.calmFor)
+// Show returns what an operator who sees the row now acknowledges.
+func (r *Row) Show() Shown { return Shown{r.Generation, r.Steps, r.Reminded} }
+
+// Acknowledge takes what an operator was shown. A replica that found the same trouble a moment later shows a later
+// generation, until it has the other's record. One from before the row last opened covers nothing.
+func (r *Row) Acknowledge(shown Shown) {
+	if shown.Generation < r.Generation {
+		return
 	}
-	return next
+	r.acknowledged.Steps = r.acknowledged.Steps.Join(shown.Steps)
+	if shown.Reminded == r.Reminded {
+		r.acknowledged.Reminded = r.Reminded
+	}
 }
 
-// findings calls a cell calm only if every rule has ceased, and the cell itself is heard. Its sensors may have drowned.
-func (w window) findings(verdicts []Verdict) []finding {
-	findings := make([]finding, len(w.widest.Places))
-	ceased := len(verdicts) > 0
-	for _, v := range verdicts {
-		ceased = ceased && v.Ceased
-		for i, opens := range v.opens() {
-			if opens {
-				findings[i] = met
-			}
-		}
+// Asking returns the cells that want an acknowledgement.
+func (r *Row) Asking() Steps {
+	if r.Reminded != r.acknowledged.Reminded {
+		return r.Steps
 	}
-	if !ceased {
-		return findings
-	}
-	unplaced := len(findings) - 1
-	for i, place := range w.widest.Places {
-		if place.Heard > 0 || i == unplaced {
-			findings[i] = calm
-		}
-	}
-	return findings
+	return r.Steps.Beyond(r.acknowledged.Steps)
+}
+
+// Asks reports whether any does.
+func (r *Row) Asks() bool {
+	return r.Reminded != r.acknowledged.Reminded || r.Steps.Passes(r.acknowledged.Steps)
 }

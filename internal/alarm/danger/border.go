@@ -58,15 +58,9 @@ func (r *Rule) across(t *Tally, beside Beside, side int) bool {
 		r.meet(r.fromBorder(t.logged(), side), r.fromBorder(other.logged(), -side), side)
 }
 
-// Reaches reports whether a subregion has enough readings beyond the limit near one border, for a length across it to be its own.
-func (r *Rule) Reaches(readings []Reading, side int) bool {
-	var near int32
-	for i := 0; r.span > 0 && i < len(readings) && !r.reachable(near); i++ {
-		if r.adjoins(&readings[i], side) {
-			near++
-		}
-	}
-	return r.span > 0 && r.reachable(near)
+// Across reports whether a length across one border meets the rule, and is the subregion's own.
+func (r *Rule) Across(t *Tally, beside Beside, side int) bool {
+	return r.span > 0 && r.across(t, beside, side)
 }
 
 // Adjoining returns a copy of those of the other side's readings that are beyond the limit, and can lie in such a length.

@@ -8,7 +8,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm/danger"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -129,24 +128,4 @@ func TestALengthAcrossABorderIsJudgedByCarriedReadings(t *testing.T) {
 			t.Errorf("%s: met is %v", name, met)
 		}
 	}
-}
-
-// asksOfTwoBoils has one boil with 12 carried readings a minute, and after six minutes a second with so many more.
-func asksOfTwoBoils(t *testing.T, more int) []danger.Ask {
-	readings := append(carried(6*12, 90, 0, 360), carried(4*(12+more), 90, 360, 600)...)
-	asks, _ := rule(t, api.Threshold{Above: new(80.0), Count: 9, Share: 0.25, Within: 50}).Uncovered(caseOf(planOf(t, 200), readings), 0, second(600))
-	return asks
-}
-
-func TestASecondBoilAsksAmongCarriedReadings(t *testing.T) {
-	if asks := asksOfTwoBoils(t, 12); len(asks) != 2 || !strings.Contains(asks[1].Why, "It has grown") {
-		t.Errorf("with a second as large: %+v", asks)
-	}
-	if asks := asksOfTwoBoils(t, 2); len(asks) != 1 {
-		t.Errorf("with a few strays: %+v", asks)
-	}
-}
-
-func TestKnownIssueASmallerSecondBoilIsLostAmongCarriedReadings(t *testing.T) {
-	known.IssueIf(t, len(asksOfTwoBoils(t, 5)) < 2, "a second boil that meets the rule by itself asks nobody")
 }

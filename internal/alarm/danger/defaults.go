@@ -53,6 +53,9 @@ func defaultsFor(plan *roster.Plan, kind roster.Kind, side string, limit api.Thr
 // extreme begins the name of the default rule that earlier releases lacked.
 const extreme = "extreme"
 
+// margin is half of a value, and 3 kPa or percent at least.
+func margin(value int) int { return max(30, value/2) }
+
 // further returns a limit that is half as far again. One boil is too short to meet a whole subregion's share, however high it reads.
 // Moisture ends at 0 and 100%, so where no reading could pass that limit, it lies half way to the end.
 func further(kind roster.Kind, t api.Threshold) api.Threshold {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
@@ -29,23 +28,6 @@ func (r *Rule) Peak(plan *roster.Plan, s int, readings []Reading) *api.Peak {
 		peak.KM = new(plan.KM(s, best.X))
 	}
 	return peak
-}
-
-const shortWindow = 30 * time.Second
-
-// Stirring reports whether a window is half way to meeting the rule. Next to a
-// subregion that meets it, that is a sign of the same flood. For a short window
-// a third is enough, since the first subregion to meet it is well ahead by luck.
-func (r *Rule) Stirring(readings []Reading) bool {
-	parts := int32(2)
-	if r.Window() <= shortWindow {
-		parts = 3
-	}
-	if r.Rise != nil {
-		slope, _ := r.fitOf(readings).Slope()
-		return slope >= *r.Rise/float64(parts)
-	}
-	return r.anywhere(r.tally(readings), func(here, _ count) bool { return r.enough(parts*here.beyond, here.all()) })
 }
 
 // clustered is the log of the likelihood ratio above which one length of levee

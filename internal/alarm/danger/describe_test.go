@@ -69,18 +69,6 @@ func TestABandCountsInATrendByItsMiddleOrItsOnlyEdge(t *testing.T) {
 	}
 }
 
-func TestStirringIsHalfWayToARuleOrAThirdInAShortWindow(t *testing.T) {
-	for over, least := range map[time.Duration]int{30 * time.Second: 4, 31 * time.Second: 6} {
-		r := rule(t, api.Threshold{Above: new(80.0), Count: 12, Over: api.Duration(over)})
-		if !r.Stirring(window(50, times(least, exactly(90))...)) || r.Stirring(window(50, times(least-1, exactly(90))...)) {
-			t.Errorf("over %v, it does not begin at %d readings", over, least)
-		}
-	}
-	if r := rule(t, api.Threshold{Rise: new(10.0)}); !r.Stirring(line(40, 2*time.Minute, 6)) || r.Stirring(line(40, 2*time.Minute, 4)) {
-		t.Error("a rise does not stir at half its rate")
-	}
-}
-
 func TestWhereADangerIs(t *testing.T) {
 	plan, above := planOf(t, 200), rule(t, api.Threshold{Above: new(80.0)})
 	run := func(kPa float64, from, to int) (readings []danger.Reading) {

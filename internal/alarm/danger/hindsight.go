@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/internal/alarm/cell"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -18,24 +19,36 @@ type Spell struct {
 	First, Last roster.Time
 	// Worst is the window with the most readings beyond the limit.
 	Worst []Reading
+	// Cells are those in which it was met, each at its highest step.
+	Cells cell.Steps
 }
 
-// Spells tries the rule on the windows that end in from < time <= to, and sorts the readings
-// to do so. A spell lasts until a window shows the rule to have ceased. neighbour is for the window with a given end.
-//
-// A backlog brings its alarming readings first, and those alone meet any share. So a window counts
-// only if it meets the rule when filled up with calm readings to atLeast, which may be 0.
-// unsure reports that some other window would have met it as it is.
-func (r *Rule) Spells(readings []Reading, from, to roster.Time, atLeast int, neighbour func(end roster.Time) Neighbour) (spells []Spell, unsure bool) {
-	return r.findSpells(readings, from, to, atLeast, func(end roster.Time) Beside { return r.tallying(neighbour(end)) })
+// Past is some of one subregion's past windows.
+type Past struct {
+	// Ends has the windows that end in From < time <= To.
+	Ends Span
+	// Readings are those of all the windows, and Beside gives the neighbours' for the window with a given end.
+	Readings []Reading
+	Beside   func(end roster.Time) Beside
+	Scale    Scale
+	// A backlog brings its alarming readings first, and those alone meet any share. So a window counts
+	// only if it meets the rule when filled up with calm readings to AtLeast, which may be 0.
+	AtLeast int
 }
 
-// SpellsIn is Spells for the readings of a case.
-func (r *Rule) SpellsIn(c Case, from, to roster.Time) (spells []Spell, unsure bool) {
-	return r.findSpells(c.Heard(0, from.Add(-r.Window()), to), from, to, c.AtLeast, func(end roster.Time) Beside { return c.besideFor(r, end) })
+// Past returns subregion s's for a rule.
+func (t *Tallies) Past(s int, r *Rule, scale Scale, ends Span) Past {
+	return Past{Ends: ends, Scale: scale, Readings: t.Window(s, r.Measures, ends.From.Add(-r.Window()), ends.To),
+		Beside: func(end roster.Time) Beside { return t.Beside(s, r, end) }}
 }
 
-func (r *Rule) findSpells(readings []Reading, from, to roster.Time, atLeast int, beside func(end roster.Time) Beside) (spells []Spell, unsure bool) {
+// Alone is the Past.Beside of a subregion with no neighbours.
+func Alone(roster.Time) Beside { return func(int) *Tally { return new(Tally) } }
+
+// Spells tries the rule on some past windows, and sorts the readings to do so. It reads no clock and no alarm, so any rule can be tried on any time.
+// A spell lasts until a window shows the rule to have ceased. unsure reports that a window would have met it, but for Past.AtLeast.
+func (r *Rule) Spells(past Past) (spells []Spell, unsure bool) {
+	readings, from, to := past.Readings, past.Ends.From, past.Ends.To
 	if !r.reachable(r.count(readings).beyond) {
 		return nil, false
 	}
@@ -62,7 +75,7 @@ func (r *Rule) findSpells(readings []Reading, from, to roster.Time, atLeast int,
 		tally.readings = window
 		met, doubt := false, false
 		if r.Rise != nil || r.reachable(beyond) {
-			met, doubt = r.countsBy(&tally, t, atLeast, beside(t))
+			met, doubt = r.countsBy(&tally, t, past.AtLeast, past.Beside(t))
 		}
 		switch {
 		case doubt:
@@ -74,7 +87,7 @@ func (r *Rule) findSpells(readings []Reading, from, to roster.Time, atLeast int,
 				spells, standing, most = append(spells, Spell{First: t}), true, 0
 			}
 			spell := &spells[len(spells)-1]
-			spell.Last = t
+			spell.Last, spell.Cells = t, spell.Cells.Join(r.Opens(past.Scale, &tally, past.Beside(t)))
 			if beyond > most {
 				spell.Worst, most = window, beyond
 			}
@@ -83,14 +96,7 @@ func (r *Rule) findSpells(readings []Reading, from, to roster.Time, atLeast int,
 	return spells, unsure
 }
 
-// counts reports whether the window with some end meets the rule. If it does only for want of calm readings, it is unsure.
-func (r *Rule) counts(window []Reading, end roster.Time, atLeast int, beside Beside) (met, unsure bool) {
-	if len(window) == 0 {
-		return false, false
-	}
-	return r.countsBy(r.tally(window), end, atLeast, beside)
-}
-
+// countsBy reports whether the window with some end meets the rule. If it does only for want of calm readings, it is unsure.
 func (r *Rule) countsBy(t *Tally, end roster.Time, atLeast int, beside Beside) (met, unsure bool) {
 	if r.MayRise(t.readings, end) {
 		return true, false

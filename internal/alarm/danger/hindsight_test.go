@@ -13,7 +13,10 @@ import (
 
 func second(n int) roster.Time { return roster.Time(time.Duration(n) * time.Second) }
 
-func alone(roster.Time) danger.Neighbour { return func(int) []danger.Reading { return nil } }
+// past returns the windows of some readings that end in from < time <= to.
+func past(t *testing.T, r *danger.Rule, readings []danger.Reading, from, to roster.Time, atLeast int) danger.Past {
+	return danger.Past{Ends: danger.Span{From: from, To: to}, Readings: readings, Beside: danger.Alone, Scale: r.ScaleOf(planOf(t, 200), nil), AtLeast: atLeast}
+}
 
 // series has a reading each second from the first on: high for a #, calm for a dot, and none for a space.
 func series(marks string) (readings []danger.Reading) {
@@ -49,7 +52,7 @@ func TestSpells(t *testing.T) {
 		{marks: "####", atLeast: 8, want: []spell{{4, 4, 1, 4}}, unsure: true},
 		{marks: "#####", atLeast: 6, want: []spell{{3, 5, 1, 5}}},
 	} {
-		spells, unsure := r.Spells(series(c.marks), second(c.from)+1, second(len(c.marks)), c.atLeast, alone)
+		spells, unsure := r.Spells(past(t, r, series(c.marks), second(c.from)+1, second(len(c.marks)), c.atLeast))
 		var got []spell
 		for _, s := range spells {
 			got = append(got, spell{int(s.First / 1e9), int(s.Last / 1e9), int(s.Worst[0].Taken / 1e9), len(s.Worst)})
@@ -63,7 +66,7 @@ func TestSpells(t *testing.T) {
 func TestARiseInABacklogWaitsForMostOfItsReadings(t *testing.T) {
 	r := rule(t, api.Threshold{Rise: new(5.0), Count: 4, Over: api.Duration(8 * time.Second)})
 	for atLeast, want := range map[int]int{8: 1, 9: 0} {
-		spells, unsure := r.Spells(series("......##"), second(7), second(8), atLeast, alone)
+		spells, unsure := r.Spells(past(t, r, series("......##"), second(7), second(8), atLeast))
 		if len(spells) != want || unsure != (want == 0) || want == 1 && len(spells[0].Worst) != 8 {
 			t.Errorf("among %d: %+v, and unsure is %v", atLeast, spells, unsure)
 		}
@@ -72,7 +75,7 @@ func TestARiseInABacklogWaitsForMostOfItsReadings(t *testing.T) {
 
 func TestAHoleInTheReadingsEndsARise(t *testing.T) {
 	r := rule(t, api.Threshold{Rise: new(5.0), Count: 4, Over: api.Duration(8 * time.Second)})
-	if spells, _ := r.Spells(series("...###        ...###"), 0, second(20), 0, alone); len(spells) != 2 {
+	if spells, _ := r.Spells(past(t, r, series("...###        ...###"), 0, second(20), 0)); len(spells) != 2 {
 		t.Errorf("%+v", spells)
 	}
 }
@@ -80,7 +83,7 @@ func TestAHoleInTheReadingsEndsARise(t *testing.T) {
 func TestABoilInABacklogIsHeldAgainstItsOwnLength(t *testing.T) {
 	r := rule(t, api.Threshold{Above: new(80.0), Share: 0.25, Within: 125})
 	for atLeast, want := range map[int]int{64: 1, 68: 0} {
-		if spells, _ := r.Spells(series("####"), second(3), second(4), atLeast, alone); len(spells) != want {
+		if spells, _ := r.Spells(past(t, r, series("####"), second(3), second(4), atLeast)); len(spells) != want {
 			t.Errorf("among %d: %+v", atLeast, spells)
 		}
 	}
@@ -149,10 +152,11 @@ func TestALengthAcrossABorder(t *testing.T) {
 	if whole.MetWith(slices.Concat(at(90, 255, 255), at(50, 0, 0, 0)), func(int) []danger.Reading { return at(90, 0, 0) }) {
 		t.Error("a rule for a whole subregion looks next door")
 	}
-	spells, _ := local.Spells(at(90, 255, 255), 0, second(1), 0, func(roster.Time) danger.Neighbour {
-		return func(int) []danger.Reading { return at(90, 0, 0) }
-	})
-	if len(spells) != 1 {
+	windows := past(t, local, at(90, 255, 255), 0, second(1), 0)
+	windows.Beside = func(roster.Time) danger.Beside {
+		return func(int) *danger.Tally { return danger.TallyOf(local, at(90, 0, 0)) }
+	}
+	if spells, _ := local.Spells(windows); len(spells) != 1 || spells[0].Cells != ".....0" {
 		t.Errorf("in hindsight: %+v", spells)
 	}
 }

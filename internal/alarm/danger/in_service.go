@@ -2,7 +2,6 @@ package danger
 
 import (
 	"slices"
-	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/observed"
@@ -45,9 +44,4 @@ func (b *Book) Fits(s int, t api.Threshold) bool {
 		}
 		return Same(r.Threshold, planned)
 	})
-}
-
-// usualIn is observed.UsualOf for the sensors that a trial's subregion has in service.
-func (t *trial) usualIn(over time.Duration) float64 {
-	return observed.UsualOf(t.Plan, t.Plan.SensorsOf(t.Subregion, t.Measures)-t.OutOfService, over)
 }

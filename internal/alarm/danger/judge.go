@@ -77,9 +77,10 @@ func (r *Rule) BeyondLimit(readings []Reading) (beyond []Reading) {
 // Lacks returns how many more of its own readings beyond the limit a window needs at least, to meet the rule.
 // A rise that is under half way is taken to need a whole window of them.
 func (r *Rule) Lacks(window []Reading) int {
-	if r.Rise != nil && r.Stirring(window) {
-		return 0
-	} else if r.Rise != nil {
+	if r.Rise != nil {
+		if slope, _ := r.fitOf(window).Slope(); slope >= *r.Rise/2 {
+			return 0
+		}
 		return len(window)
 	}
 	all := r.count(window)
@@ -89,22 +90,6 @@ func (r *Rule) Lacks(window []Reading) int {
 	}
 	// A length across a border needs only half of the count from this side.
 	return max(0, (r.Count+1)/2-int(r.mostBeyond(r.tally(window))))
-}
-
-// Discount returns the readings with some changed to calm ones, so that the rule can be tried on what
-// the others show. To leave them out instead would swell the others' share.
-func (r *Rule) Discount(readings []Reading, which func(Reading) bool) []Reading {
-	calm := roster.Range{Min: roster.MinValue, Max: roster.MinValue}
-	if r.Below != nil {
-		calm = roster.Range{Min: roster.MaxValue, Max: roster.MaxValue}
-	}
-	readings = slices.Clone(readings)
-	for i := range readings {
-		if r.isBeyond(&readings[i]) && which(readings[i]) {
-			readings[i].Value = calm
-		}
-	}
-	return readings
 }
 
 // riseBlindness is the share of a window that may be silent when a rise is

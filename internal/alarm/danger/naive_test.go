@@ -141,3 +141,6 @@ func (w naiveWindow) meetsAcross(r *Rule, other naiveWindow, side int) bool {
 	}
 	return naivelyFewCarried(w, other) && w.logged().meetsAcross(r, other.logged(), side)
 }
+
+// TallyOf counts a window afresh.
+func TallyOf(r *Rule, readings []Reading) *Tally { return r.tally(readings) }

@@ -120,3 +120,21 @@ func measurable(limit float64) bool {
 	v := roster.ValueOf(limit)
 	return math.Abs(v.Float()-limit) < 1e-9 && roster.MinValue < v && v < roster.MaxValue
 }
+
+// SameClass reports whether two rules are about one measure and one direction: above, below or rising.
+func SameClass(a, b api.Threshold) bool {
+	return a.Kind == b.Kind && (a.Above == nil) == (b.Above == nil) && (a.Below == nil) == (b.Below == nil)
+}
+
+// Same reports whether two rules have the same contents. It is asked of every record of an open alarm, many times a second.
+func Same(a, b api.Threshold) bool {
+	equal := func(x, y *float64) bool { return x == y || x != nil && y != nil && *x == *y }
+	limits := equal(a.Above, b.Above) && equal(a.Below, b.Below) && equal(a.Rise, b.Rise)
+	a.Above, a.Below, a.Rise = b.Above, b.Below, b.Rise
+	return limits && a == b
+}
+
+func asGrave(a, b api.Threshold) bool { return a.Level == b.Level || a.Level == api.LevelAction }
+
+// CalmFor returns how long a rule must be under half its threshold to end. Even a short window passes over a slot of each sensor in that.
+func CalmFor(plan *roster.Plan) time.Duration { return max(30*time.Second, plan.Period) }

@@ -2,6 +2,7 @@ package danger_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -99,5 +100,21 @@ func TestWhatALengthHolds(t *testing.T) {
 	}
 	if low := rule(t, api.Threshold{Below: new(12.0)}); low.Met(window(1, roster.Range{Min: 101, Max: 150})) {
 		t.Error("a band that straddles a low limit is below it")
+	}
+}
+
+func TestRulesThatDifferInAnyFieldAreNotTheSame(t *testing.T) {
+	whole := func() api.Threshold {
+		return api.Threshold{Kind: "pressure", Level: api.LevelAction, Above: new(1.0), Below: new(2.0), Rise: new(0.0), Share: 0.5, Count: 3, Over: 4, Within: 5}
+	}
+	higher := whole()
+	if *higher.Above++; !danger.Same(whole(), whole()) || danger.Same(whole(), higher) {
+		t.Error("limits are not compared by value")
+	}
+	for i := range reflect.TypeFor[api.Threshold]().NumField() {
+		other := whole()
+		if reflect.ValueOf(&other).Elem().Field(i).SetZero(); danger.Same(whole(), other) {
+			t.Errorf("field %d makes no difference", i)
+		}
 	}
 }

@@ -21,7 +21,6 @@ type series struct {
 	// readings are oldest first. Within a look they are only added to, so no slice of them changes.
 	readings []Reading
 	running  []*running
-	memory   *memory
 
 	// updatedIn is the last look that it was brought up to date in.
 	updatedIn int
@@ -85,12 +84,10 @@ func (s *series) extend(first, end roster.Period) {
 		stamps := s.source.AppendStamps(nil, s.subregion, first, s.first-1)
 		s.stamped, s.readings = append(stamps, s.stamped...), append(s.fetch(nil, first, s.first), s.readings...)
 		s.first = first
-		s.changedAfter(s.before(first))
 	}
 	if next := s.end(); end > next {
 		s.stamped = s.source.AppendStamps(s.stamped, s.subregion, next, end-1)
 		s.readings = s.fetch(s.readings, next, end)
-		s.changedAfter(s.before(next))
 	}
 }
 
@@ -169,16 +166,6 @@ func (s *series) count(readings []Reading, sign int32) {
 	for _, r := range s.running {
 		r.add(r.rule, between(readings, r.from, r.to), sign)
 	}
-	s.changedAfter(readings[0].Taken - 1)
-}
-
-// changedAfter tells the memories that rest on the series. Those beside it judge the borders with it.
-func (s *series) changedAfter(t roster.Time) {
-	for side := -1; side <= 1; side++ {
-		if near := s.series[seriesKey{s.subregion + side, s.kind}]; near != nil {
-			near.memory.noteChangeAfter(t)
-		}
-	}
 }
 
 // tally moves a rule's running tally to a window.
@@ -216,6 +203,5 @@ func (s *series) tidy() {
 		s.readings = slices.Clone(between(s.readings, s.before(first), s.before(end)))
 		s.first, s.stamped = first, slices.Clone(s.stamped[first-s.first:end-s.first])
 	}
-	s.memory.keep(s.used)
 	s.used, s.tidiedAt = Span{}, s.now
 }

@@ -61,7 +61,7 @@ func (t *Tallies) seriesOf(s int, kind roster.Kind) *series {
 	key := seriesKey{s, kind}
 	one := t.series[key]
 	if one == nil {
-		one = &series{Tallies: t, seriesKey: key, tidiedAt: t.now, memory: newMemory()}
+		one = &series{Tallies: t, seriesKey: key, tidiedAt: t.now}
 		t.series[key] = one
 	}
 	if one.updatedIn != t.look {
@@ -111,5 +111,10 @@ func (t *Tallies) Tally(s int, r *Rule, end roster.Time) *Tally {
 // Met reports whether a rule is met in a subregion, or across its borders, by the window that ends at some time.
 func (t *Tallies) Met(s int, r *Rule, end roster.Time) bool {
 	own := t.Tally(s, r, end)
-	return r.MetBy(own, func(side int) *Tally { return t.Tally(s+side, r, end) }) || r.MayRise(own.readings, end)
+	return r.MetBy(own, t.Beside(s, r, end)) || r.MayRise(own.readings, end)
+}
+
+// Beside returns the tallies of a subregion's neighbours, for a rule's window that ends at some time.
+func (t *Tallies) Beside(s int, r *Rule, end roster.Time) Beside {
+	return func(side int) *Tally { return t.Tally(s+side, r, end) }
 }

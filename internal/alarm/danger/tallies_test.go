@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -177,49 +176,6 @@ func TestRunningTalliesJudgeAsIfEveryWindowWereReadAfresh(t *testing.T) {
 	}
 }
 
-func (s *stream) caseOf(tallies *danger.Tallies, book *danger.Book, asks []danger.Ask) danger.Case {
-	return danger.Case{Plan: s.plan, Subregion: 2, Rules: book.In(2), Remind: 10 * time.Minute, Asks: asks, Tallies: tallies,
-		Heard: func(side int, from, to roster.Time) []danger.Reading {
-			return tallies.Window(2+side, roster.Pressure, from, to)
-		}}
-}
-
-func TestWhatIsRememberedOfThePastChangesNoAsk(t *testing.T) {
-	for seed := range uint64(6) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			s := newStream(t, seed, variedRules()...)
-			book, err := danger.First(s.plan)
-			if err != nil {
-				t.Fatal(err)
-			}
-			tallies, outage := danger.NewTallies(s.plan, s), s.outage
-			var made []danger.Ask
-			for range 900 {
-				s.change()
-				s.outage = outage // a remembered step keeps the outage that it was judged under
-				now := s.second()
-				for _, r := range book.In(2) {
-					if s.random.IntN(8) > 0 {
-						continue
-					}
-					tallies.Begin(now, 0)
-					c := s.caseOf(tallies, book, made)
-					got, _ := r.Uncovered(c, now-1, now)
-					c.Tallies = nil
-					if want, _ := r.Uncovered(c, now-1, now); !reflect.DeepEqual(got, want) {
-						t.Fatalf("after %d s, rule %s asks %+v, and not %+v", s.turn, r.Name, got, want)
-					}
-					made = append(made, got...)
-				}
-			}
-			if len(made) < 3 {
-				t.Errorf("there are only %d asks", len(made))
-			}
-		})
-	}
-}
-
 func TestAnOldFloodIsReadNoMoreThanAYoungOne(t *testing.T) {
 	s := newStream(t, 2, variedRules()...)
 	s.west, s.east, s.wet, s.late = 0, 5*256, 1, 0
@@ -228,21 +184,22 @@ func TestAnOldFloodIsReadNoMoreThanAYoungOne(t *testing.T) {
 		t.Fatal(err)
 	}
 	tallies := danger.NewTallies(s.plan, s)
-	var made []danger.Ask
+	r, met := book.In(2)[0], 0
 	readIn := func(d time.Duration) int {
 		s.read = 0
 		for range d / time.Second {
 			now := s.second()
 			tallies.Begin(now, now.Add(-4*time.Minute))
-			asks, _ := book.In(2)[0].Uncovered(s.caseOf(tallies, book, made), now-1, now)
-			made = append(made, asks...)
+			if tallies.Met(2, r, now) && r.Opens(r.ScaleOf(s.plan, nil), tallies.Tally(2, r, now), tallies.Beside(2, r, now)).Any() {
+				met++
+			}
 		}
 		return s.read
 	}
 	readIn(time.Minute)
 	young := readIn(2 * time.Minute)
 	readIn(20 * time.Minute)
-	if old := readIn(2 * time.Minute); len(made) < 2 || 2*old > 3*young {
-		t.Errorf("with %d asks, it reads %d readings at first, and %d later", len(made), young, old)
+	if old := readIn(2 * time.Minute); met < 1000 || 2*old > 3*young {
+		t.Errorf("met for %d s, it reads %d readings at first, and %d later", met, young, old)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/cell"
 	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/alarm/watched"
 	"example.com/levee/internal/ledger/observed"
@@ -29,8 +30,8 @@ const (
 	shortestSilence = 3 * watched.Heartbeat
 	// A long window is read whole less often, unless it holds no more readings than this.
 	readEachBeat = 400
-	// dueEvery is how many heartbeats apart a rule that has an alarm is tried for what that leaves uncovered.
-	dueEvery = int(danger.Step / watched.Heartbeat)
+	// dueEvery is how many heartbeats apart a rule that has an alarm has its cells worked out.
+	dueEvery = 5
 )
 
 type calm struct{ since, raised roster.Time }
@@ -94,22 +95,17 @@ func (j *dangerJudge) metNow(l evaluation, r *danger.Rule) bool {
 	return l.seen.Met(l.subregion, r, l.present)
 }
 
-// judge holds a rule that is in force against the present. One that has an alarm already is tried for what that leaves uncovered only if due.
+// judge holds a rule that is in force against the present. One that has an alarm already has its cells worked out only if due.
 func (j *dangerJudge) judge(l evaluation, r *danger.Rule) {
 	met, st := j.metNow(l, r), j.standsAs(l.subregion, r)
 	if calmSince := j.briefOf(l.subregion).calmSince; st == nil && len(calmSince) > 0 {
 		delete(calmSince, causeOf(r))
 	}
-	// Growth rests on readings that are known, so it needs no clear view.
-	if !l.checking && (met || l.awake && l.inStep && j.openDanger(l.subregion) != nil) {
-		var asks []danger.Ask
-		if l.due || met && st == nil || j.gathersReminders(l) {
-			asks = j.uncoveredNow(l, r)
-		}
-		if met && (st == nil || asks != nil) {
-			j.raise(l, r, asks)
-			return
-		} else if asks != nil && j.raiseUnmet(l, r, asks) {
+	if met && !l.checking && (st == nil || l.due) {
+		s := l.subregion
+		opens := r.Opens(j.scaleOf(l, r), l.seen.Tally(s, r, l.present), l.seen.Beside(s, r, l.present))
+		if st == nil || st.open.WouldAsk(new(j.findingOf(s, r, opens))) {
+			j.raise(l, r, opens)
 			return
 		}
 	}
@@ -118,11 +114,33 @@ func (j *dangerJudge) judge(l evaluation, r *danger.Rule) {
 	}
 }
 
+func (j *dangerJudge) scaleOf(l evaluation, r *danger.Rule) danger.Scale {
+	return r.ScaleOf(j.plan, j.rules.current().In(l.subregion))
+}
+
+// findingOf returns what any event about a rule's cells says.
+func (j *dangerJudge) findingOf(s int, r *danger.Rule, cells cell.Steps) alarm.Finding {
+	return alarm.Finding{Kind: api.Danger, Class: r.Class(), Cells: cells, Along: alarm.Along(j.plan, s), Extent: alarm.Extent{Level: levelOf(r)}}
+}
+
+// followSteps records those of a standing rule's open cells that have risen, whether or not it is met. That rests on readings that are known, so it needs no clear view.
+func (j *dangerJudge) followSteps(l evaluation, st stand) (risen bool) {
+	r, open := st.rule, st.open.OpenCells(st.rule.Class(), levelOf(st.rule))
+	steps := r.StepsOf(j.scaleOf(l, r), l.seen.Tally(l.subregion, r, l.present), open)
+	if risen = steps != open && st.open.WouldAsk(new(j.findingOf(l.subregion, r, steps))); risen {
+		j.record(l.subregion, st.open.Amendment(l.date, j.findingOf(l.subregion, r, steps), &alarm.Measure{Peak: j.peak(l, r)}))
+	}
+	return risen
+}
+
 // follow renews or ends a rule that stands, and may have been taken away.
 func (j *dangerJudge) follow(l evaluation, st stand, met, takenAway bool) {
 	r, open, last := st.rule, st.open, st.last
 	if met && !l.due && !j.hasNewPeak(l, st) { // its other words can wait for their turn
 		delete(j.briefOf(l.subregion).calmSince, last.Cause)
+		return
+	}
+	if l.due && !l.checking && j.followSteps(l, st) {
 		return
 	}
 	silent := j.silentFor(l, r)
@@ -134,7 +152,7 @@ func (j *dangerJudge) follow(l evaluation, st stand, met, takenAway bool) {
 	placed := l.clear && wasUnplaced(last) && !lackPlaces(l.seen.read(l.subregion, r, r.Window(), l.present))
 	// No reading at all is also what a clock sees that is fast like every other, and its record would be dated ahead.
 	if hold, news := j.holdOf(l, st, silent); (met || l.clear) && (news || placed || j.renewalDue(l, r, open)) && j.peak(l, r) != nil {
-		ev := j.raising(l, r, met)
+		ev := j.raising(l, r, met, open.OpenCells(r.Class(), levelOf(r)))
 		ev.Reason += silenceText(silent, met, hold)
 		if ev.Measure.Hold, ev.Sequel = hold, takenAway; takenAway {
 			ev.Reason += " Its rule has been taken away, so the alarm stands until that has ceased or an operator clears it."
@@ -145,7 +163,7 @@ func (j *dangerJudge) follow(l evaluation, st stand, met, takenAway bool) {
 
 // hasNewPeak reports whether one of the last period's readings beats a standing danger's peak.
 func (j *dangerJudge) hasNewPeak(l evaluation, st stand) bool {
-	return st.rule.Peak(j.plan, l.subregion, j.lastPeriod(l, st.rule)).Beats(j.logOf(l.subregion).PeakOf(st.open))
+	return st.rule.Peak(j.plan, l.subregion, j.lastPeriod(l, st.rule)).Beats(st.open.Peak())
 }
 
 // lastPeriod returns the latest reading of each sensor that is heard.
@@ -177,8 +195,7 @@ func (j *dangerJudge) metSinceWatermark(l evaluation, st stand) bool {
 	}) {
 		return true
 	}
-	c := j.caseOf(l, j.rules.current(), r, since)
-	spells, _ := r.SpellsIn(c, since.From, since.To)
+	spells, _ := r.Spells(l.seen.Past(l.subregion, r, j.scaleOf(l, r), since))
 	return len(spells) > 0
 }
 
@@ -227,7 +244,7 @@ func (j *dangerJudge) renewalDue(l evaluation, r *danger.Rule, open *alarm.Episo
 	if since < peakEvery {
 		return false
 	}
-	return j.peak(l, r).Beats(j.logOf(l.subregion).PeakOf(open)) ||
+	return j.peak(l, r).Beats(open.Peak()) ||
 		levelOf(r) == open.DangerLevel() && (since >= min(max(l.present.Sub(open.Opened)/3, renewSoonest), alarm.RenewLatest) ||
 			since >= turnSoonest && l.due && j.hasTurned(l, r, last))
 }
@@ -243,7 +260,7 @@ func (j *dangerJudge) hasTurned(l evaluation, r *danger.Rule, last *alarm.Event)
 		return false
 	}
 	sought.at, sought.mean = l.now, mean
-	now := j.raising(l, r, j.metNow(l, r)).Measure.Rate
+	now := j.raising(l, r, j.metNow(l, r), "").Measure.Rate
 	return now != nil && now.Direction != m.Rate.Direction && (now.Clear() || now.Direction == api.Steady && m.Rate.Clear())
 }
 
@@ -251,33 +268,27 @@ func (j *dangerJudge) hasTurned(l evaluation, r *danger.Rule, last *alarm.Event)
 func recentFor(r *danger.Rule) time.Duration { return max(r.Window(), rate.Window) }
 
 func (j *dangerJudge) peak(l evaluation, r *danger.Rule) *api.Peak {
-	return j.peakOf(l, j.rules.current(), r, alarm.Span{From: l.present.Add(-recentFor(r)), To: l.present})
+	return l.seen.peak(r, alarm.Span{From: l.present.Add(-recentFor(r)), To: l.present})
 }
 
-// raise records a rule that is met. With asks, or if it is graver than what stands, that calls for attention.
-func (j *dangerJudge) raise(l evaluation, r *danger.Rule, asks []danger.Ask) {
-	ev := j.raising(l, r, true)
-	if open := j.openDanger(l.subregion); open != nil && ev.Level > open.DangerLevel() {
-		ev.Round = j.logOf(l.subregion).NextRound()
-	}
-	j.recordAsking(l.subregion, ev, asks)
+// raise records a rule that is met in some cells.
+func (j *dangerJudge) raise(l evaluation, r *danger.Rule, cells cell.Steps) {
+	j.record(l.subregion, j.raising(l, r, true, cells))
 }
 
 // raising returns a rule's Raise, which keeps the place of the last if the rule is not met, unless that was not known and now is.
-func (j *dangerJudge) raising(l evaluation, r *danger.Rule, met bool) *alarm.Event {
+func (j *dangerJudge) raising(l evaluation, r *danger.Rule, met bool, cells cell.Steps) *alarm.Event {
 	s, heard := l.subregion, l.seen.read(l.subregion, r, r.Window(), l.present)
-	f := alarm.Finding{Kind: api.Danger, Cause: causeOf(r), Name: r.Name, Reason: l.dated(r.Explain(s, heard))}
+	f := j.findingOf(s, r, cells)
+	f.Cause, f.Name, f.Reason = causeOf(r), r.Name, l.dated(r.Explain(s, heard))
 	places, unplaced := r.Places(j.plan, s, heard), lackPlaces(heard)
 	if st := j.standsAs(s, r); st != nil {
 		if f.Cause = st.last.Cause; !met && (unplaced || !wasUnplaced(st.last)) {
 			places, unplaced = []api.KMRange{st.last.KM}, wasUnplaced(st.last)
 		}
 	}
-	m := &alarm.Measure{Peak: j.peak(l, r), Rule: new(r.Threshold), Unmet: !met, Stirring: roster.Span{First: s, Last: s}}
+	m := &alarm.Measure{Peak: j.peak(l, r), Rule: new(r.Threshold), Unmet: !met}
 	m.Rate, m.Unplaced = trusted(j.rateAt(l, r, places...), l.clear), unplaced
-	if j.openDanger(s) == nil {
-		m.Stirring = roster.Span{First: j.floodExtent(l, r, -1), Last: j.floodExtent(l, r, +1)}
-	}
 	f.KM, f.Extent = hull(places), alarm.DangerExtent(r.Level, m.Peak)
 	return &alarm.Event{At: l.date, Step: alarm.Raise, During: l.window(), Finding: f, Measure: m}
 }
@@ -288,21 +299,6 @@ func hull(places []api.KMRange) (km api.KMRange) {
 		km = km.Join(p)
 	}
 	return km
-}
-
-// floodExtent returns the furthest subregion in one direction that shows signs
-// of the same flood. It passes over a single calm one, and stops at an alarm.
-func (j *dangerJudge) floodExtent(l evaluation, r *danger.Rule, direction int) int {
-	furthest := l.subregion
-	for s := furthest + direction; j.owned.Contains(s) && (s-furthest)*direction <= alarm.Reach; s += direction {
-		if j.openDanger(s) != nil {
-			break
-		}
-		if r.Stirring(l.seen.read(s, r, r.Window(), l.present)) {
-			furthest = s
-		}
-	}
-	return furthest
 }
 
 // rateAt returns the rate up to the present at the worst of a danger's places, or nil.

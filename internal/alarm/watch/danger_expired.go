@@ -48,7 +48,7 @@ func (o *dangerMonitor) judgeExpired(l evaluation) (judged bool) {
 	inService, expected := o.fewestInService(s, during.From, during.To, l.present)
 	o.rules.during(during.From, during.To.Add(danger.MaxOver), l.checked(), func(e *edition, began, from, to roster.Time) {
 		for _, r := range gravestFirst(e.For(o.plan, s, inService)) {
-			t := trial{edition: *e, rule: r, from: max(from.Add(-reviewAtOnce), began),
+			t := trial{rule: r, scale: r.ScaleOf(o.plan, e.In(s)), from: max(from.Add(-reviewAtOnce), began),
 				ends:    alarm.Span{From: from, To: min(to, during.To.Add(r.Window()), o.judgedUpTo(l))},
 				atLeast: int(mostlyHeard * observed.UsualOf(o.plan, expected[r.Measures], r.Window()))}
 			if t.ends.From < t.ends.To {

@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -24,8 +23,6 @@ type dangerJudge struct {
 
 	// rules has only the editions.
 	rules rulebook
-	// restores has the dates that Office.RestoredBefore can give, the later first.
-	restores [2]roster.Time
 	// briefs has one for each followed subregion.
 	briefs []brief
 
@@ -35,8 +32,6 @@ type dangerJudge struct {
 	// expected keeps the ledger's ExpectedIn since expectedAt, for as long as the census keeps a count.
 	expected   map[outageAt][roster.Kinds]int
 	expectedAt roster.Time
-	// remindedAt is when a danger's reminder last fell due.
-	remindedAt roster.Time
 }
 
 // judgedLedger is those of the ledger's methods that may overlap a change of it.
@@ -90,8 +85,6 @@ func (w *Watcher) briefJudge() {
 	j := w.danger.judge
 	w.danger.rules.follow()
 	j.rules = rulebook{editions: w.danger.rules.editions}
-	j.restores[0] = w.office.RestoredBefore(roster.Never)
-	j.restores[1] = w.office.RestoredBefore(j.restores[0] - 1)
 	for _, sub := range w.layout.Subregions {
 		b := j.briefOf(sub.Index)
 		if events := len(sub.Alarms.Events()); b.log == nil || b.events != events {
@@ -130,19 +123,11 @@ func (j *dangerJudge) takeFindings(s int) (findings []*alarm.Event, after int) {
 	return findings, b.events
 }
 
-// restoredBefore returns when the network was last restored, if that is no later than a time, or 0.
-func (j *dangerJudge) restoredBefore(t roster.Time) roster.Time {
-	if i := slices.IndexFunc(j.restores[:], func(date roster.Time) bool { return date <= t }); i >= 0 {
-		return j.restores[i]
-	}
-	return 0
-}
-
 // begin readies some tallies for one look at a subregion. It needs exactly the readings of the rules' windows that end after some time.
 func (j *dangerJudge) begin(l evaluation, tallies *danger.Tallies, after roster.Time, rules []*danger.Rule) evaluation {
 	var longest time.Duration
 	for _, r := range rules {
-		longest = max(longest, r.LooksBack(j.plan))
+		longest = max(longest, recentFor(r))
 	}
 	tallies.Begin(l.now, after.Add(-longest))
 	if l.now.Sub(j.expectedAt).Abs() >= recountAfter {

@@ -63,7 +63,7 @@ func (o *dangerMonitor) beginLook(l evaluation, d ledger.Docket, first, last ros
 				o.ledger.List(ledger.Arrived, s, o.plan.PeriodAt(latest), o.plan.PeriodAt(latest))
 			}
 			if ends := (alarm.Span{From: from, To: min(to, latest)}); ends.From < ends.To {
-				t := trial{edition: *e, rule: r, ends: ends, from: from}
+				t := trial{rule: r, scale: r.ScaleOf(o.plan, e.In(s)), ends: ends, from: from}
 				if !o.onTime(l, from.Add(-o.headStart())) {
 					if t.from = max(from.Add(-reviewAtOnce), began); k.patient {
 						t.atLeast = int(mostlyHeard * observed.UsualOf(o.plan, o.census.in(s, until).Usual[r.Measures], r.Window()))

@@ -9,7 +9,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
-	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -124,9 +123,9 @@ func TestLateReadingsInAWideFloodAreJudgedSeldomAndHideNothing(t *testing.T) {
 	if flood(2 * restInFloodAtMost); looks > 9+4 {
 		t.Errorf("a subregion has had %d looks", looks)
 	}
-	r.logReadings(r.Plan.PeriodAt(r.Now().Add(-3*time.Minute)), 3000, 23)
+	r.logReadings(r.Plan.PeriodAt(r.Now().Add(-3*time.Minute)), 3000, 23, 25, 27)
 	flood(restInFloodAtMost + recordsSoonest + time.Second)
-	if !slices.ContainsFunc(r.asksShown(), func(a danger.Ask) bool { return a.Marks[0].Value == 3000 }) {
+	if r.asksWithPeak(3000) == 0 {
 		t.Error("the late growth has not asked")
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
-	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
@@ -166,7 +165,7 @@ func TestALateReadingIsJudgedByTheRulesOfItsTime(t *testing.T) {
 	r.logReadings(12, 1000, 21)
 	r.logReadings(30, 870, 21)
 	alarms := r.lookFor(10 * time.Second)
-	if len(alarms) != 2 || alarms[0].Level == alarms[1].Level || alarms[0].Peak.Value+alarms[1].Peak.Value != 187 {
+	if late := r.Sub.Alarms.OfKind(alarm.LateDanger); len(late) != 2 || late[0].OpenLevel() == late[1].OpenLevel() || late[0].Peak().Value+late[1].Peak().Value != 187 {
 		t.Errorf("%+v", alarms)
 	}
 }
@@ -180,15 +179,15 @@ func TestAReadingThatIsOnlyJustOverdueOpensAnOrdinaryAlarm(t *testing.T) {
 	}
 }
 
-func TestALatePeakReachesAnAlarmThatWasOpenAndAsksOnlyIfMarkedlyHigher(t *testing.T) {
-	for value, late := range map[roster.Value]bool{1490: false, 1500: true} {
+func TestALatePeakReachesAnAlarmThatWasOpenAndAsksOnlyForAStep(t *testing.T) {
+	for value, asks := range map[roster.Value]int{1340: 1, 1350: 2} {
 		r := newFloodRig(t)
 		r.water(21)
 		r.look()
 		p := r.Plan.PeriodAt(r.Now()) + 2
 		r.lookFor(5 * time.Minute)
-		r.logReadings(p, value, 23)
-		if alarms := r.lookFor(5 * time.Second); len(alarms) != 1 || alarms[0].Late != late || alarms[0].Peak.Value != value.Float() {
+		r.logReadings(p, value, 23, 25, 27)
+		if alarms := r.lookFor(5 * time.Second); len(alarms) != 1 || r.dangerAsks() != asks || alarms[0].Peak.Value != value.Float() {
 			t.Errorf("for %v kPa: %+v", value.Float(), alarms)
 		}
 	}
@@ -230,7 +229,7 @@ func TestAWeeksBacklogAsksOnceForEachSpellAndDelaysNothing(t *testing.T) {
 			}
 			// One is too late for a look at the present.
 			r.logReadings(r.Plan.PeriodAt(r.Now())-3, 20, 21)
-			if r.lookFor(restEach); !slices.ContainsFunc(r.asksShown(), func(a danger.Ask) bool { return a.Rule.Below != nil }) {
+			if r.lookFor(restEach); r.asksWithPeak(20) == 0 {
 				t.Error("a reading that is a little late waits for the backlog")
 			}
 			r.logReadings(r.Plan.LastDue(21, r.Now()), 1000, 21)
@@ -318,8 +317,8 @@ func TestADrainingBacklogHasAKnownFloodJudgedSeldomAndHidesNothing(t *testing.T)
 		if drain(10 * time.Minute); tried == 0 || tried > 6 {
 			t.Errorf("%s: the flood was tried %d times in ten minutes", name, tried)
 		}
-		r.logReadings(c.period, c.value, 23)
-		if drain(c.within); !slices.ContainsFunc(r.asksShown(), func(a danger.Ask) bool { return a.Marks[0].Value == c.value }) {
+		r.logReadings(c.period, c.value, 23, 25, 27)
+		if drain(c.within); r.asksWithPeak(c.value) == 0 {
 			t.Errorf("%s has not asked within %v", name, c.within)
 		}
 	}

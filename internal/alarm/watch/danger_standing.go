@@ -24,7 +24,7 @@ func causeOf(r *danger.Rule) string { return fmt.Sprint(r.Description(), " ", r.
 
 func levelOf(r *danger.Rule) int { return alarm.DangerExtent(r.Level, nil).Level }
 
-// gravestFirst orders rules so that the asks of each can cover those that follow.
+// gravestFirst orders rules so that a flood that meets several at once asks only for the gravest.
 func gravestFirst(rules []*danger.Rule) []*danger.Rule {
 	return slices.SortedStableFunc(slices.Values(rules), func(a, b *danger.Rule) int { return cmp.Compare(levelOf(b), levelOf(a)) })
 }
@@ -86,11 +86,4 @@ func (j *dangerJudge) judgedBy(s int, ev *alarm.Event) *api.Threshold {
 		}
 	}
 	return nil
-}
-
-// follows reports whether a rule watches the growth of the danger that a Raise has shown. That is its own, or one of its class whose rule has been taken away.
-func (j *dangerJudge) follows(s int, inForce []*danger.Rule, r *danger.Rule, ev *alarm.Event) bool {
-	t := j.judgedBy(s, ev)
-	return t != nil && danger.SameClass(*t, r.Threshold) &&
-		(danger.Same(*t, r.Threshold) || !slices.ContainsFunc(inForce, func(other *danger.Rule) bool { return danger.Same(*t, other.Threshold) }))
 }

@@ -9,6 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/cell"
 	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/proto/report"
@@ -23,10 +24,8 @@ type water struct {
 	kPa         float64
 }
 
-// touches reports whether two waters are close enough, in time and in place, to pass for one.
-func (w water) touches(o water) bool {
-	const periods, cells = 8, 52
-	return (w.kPa > 50) == (o.kPa > 50) && w.first <= o.last+periods && o.first <= w.last+periods && w.west <= o.east+cells && o.west <= w.east+cells
+func (w water) overlays(o water) bool {
+	return w.first <= o.last && o.first <= w.last && w.west <= o.east && o.west <= w.east
 }
 
 // storyRules are lists between which an operator edits. Under each, every water meets a rule.
@@ -41,19 +40,31 @@ func storyRules(random *rand.Rand) []api.Rule {
 	}[:3+random.IntN(2)]
 }
 
-// asksShown returns all that subregion 2's dangers have called for attention to.
-func (r *rig) asksShown() (all []danger.Ask) {
+// asksWithPeak counts the asks of subregion 2's dangers whose peak is some value.
+func (r *rig) asksWithPeak(value roster.Value) (asks int) {
 	for _, e := range r.Sub.Alarms.Episodes() {
-		for _, a := range e.Asks {
-			all = append(all, a.Shows...)
+		for _, ev := range e.Events {
+			if ev.Measure != nil && ev.Measure.Peak.Value == value.Float() && slices.ContainsFunc(e.Asks, func(a alarm.Ask) bool { return a.At == ev.At }) {
+				asks++
+			}
 		}
 	}
-	return all
+	return asks
+}
+
+// askedAbout reports whether an episode that lasted into some time has had a cell ask, of some class of danger and at some step or above.
+func (r *rig) askedAbout(during alarm.Span, class string, place int, step cell.Step) bool {
+	return slices.ContainsFunc(r.Sub.Alarms.Episodes(), func(e alarm.Episode) bool {
+		return e.Lasted().Overlaps(during) && slices.ContainsFunc(e.Asks, func(a alarm.Ask) bool {
+			asked, open := a.Cells.At(place)
+			return open && asked >= step && slices.ContainsFunc(e.Events, func(ev *alarm.Event) bool { return ev.At == a.At && ev.Class == class })
+		})
+	})
 }
 
 // Each story has boils, floods and low pressures. Half of its readings are up to an hour late, and the process restarts and has its rules edited.
-func TestRandomStoriesLeaveNothingUncovered(t *testing.T) {
-	for seed := range uint64(12) {
+func TestEveryPlaceThatMeetsARuleHasAskedInRandomStories(t *testing.T) {
+	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			const first, last = 60, 220
@@ -104,21 +115,23 @@ func TestRandomStoriesLeaveNothingUncovered(t *testing.T) {
 			afresh := j.begin(evaluation{subregion: 2}, danger.NewTallies(r.Plan, j.source()), 0, nil)
 			j.rules.during(all.From, all.To, roster.Never, func(e *edition, _, from, to roster.Time) {
 				for _, rule := range e.In(2) {
-					c := j.caseOf(afresh, e, rule, all)
-					c.Tallies = nil // so that it remembers nothing
-					if asks, _ := rule.Uncovered(c, from, to); asks != nil {
-						t.Errorf("of %+v, this is left: %+v", waters, asks)
+					spells, _ := rule.Spells(afresh.seen.Past(2, rule, rule.ScaleOf(r.Plan, e.In(2)), alarm.Span{From: from, To: to}))
+					for _, spell := range spells {
+						during := alarm.Span{From: spell.First, To: spell.Last}
+						if !j.stood(2, rule, during).HasShown(new(j.findingOf(2, rule, spell.Cells))) {
+							t.Errorf("of %+v, the cells %q of rule %v in periods %d to %d have not asked", waters, spell.Cells, rule.Threshold, r.Plan.PeriodAt(spell.First), r.Plan.PeriodAt(spell.Last))
+						}
 					}
 				}
 			})
-			// This owes nothing to the rule for asking: a water that stands apart from all that began before it has an ask of its own.
+			// This owes nothing to the judge: the middle of a water that no other overlays has asked, and as a far worse one if it is.
 			for _, w := range waters {
-				during := alarm.Span{From: r.Plan.PeriodStart(w.first), To: r.Plan.PeriodStart(w.last + 5)}
-				if len(slices.DeleteFunc(slices.Clone(waters), func(o water) bool {
-					return !w.touches(o) && !w.touches(water{o.first, o.last, o.west, o.east, w.kPa}) // the other kind may have drowned it out
-				})) == 1 && !slices.ContainsFunc(r.asksShown(), func(a danger.Ask) bool {
-					return during.Has(a.At) && (a.Rule.Below != nil) == (w.kPa < 50) && a.Strips>>((w.west+w.east)/2*20/256)&1 != 0
-				}) {
+				during, class, step := alarm.Span{From: r.Plan.PeriodStart(w.first), To: r.Plan.PeriodStart(w.last + 5)}, "pressure above", cell.Step(max(0, (w.kPa-100)/70))
+				if w.kPa < 50 {
+					class = "pressure below"
+				}
+				if len(slices.DeleteFunc(slices.Clone(waters), func(o water) bool { return !w.overlays(o) })) == 1 &&
+					!r.askedAbout(during, class, 1+r.Plan.CellOf(uint8((w.west+w.east)/2)), step) {
 					t.Errorf("of %+v, nobody was asked about %+v", waters, w)
 				}
 			}

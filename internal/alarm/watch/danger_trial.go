@@ -11,21 +11,13 @@ import (
 
 // trial holds one rule against the windows with some ends.
 type trial struct {
-	edition edition
-	rule    *danger.Rule
-	ends    alarm.Span
-
+	rule  *danger.Rule
+	scale danger.Scale
+	ends  alarm.Span
 	// from is where it begins, to know whether the rule was standing. It is earlier than the ends if they are old.
-	from    roster.Time
+	from roster.Time
+	// atLeast is danger.Past's.
 	atLeast int
-	given   danger.Case
-
-	spells []danger.Spell
-	asks   []danger.Ask
-	// thin and unsure say that the spells and the asks have had to leave a window out.
-	thin, unsure bool
-	// unwaited is then the same trial with none left out, as it will be once they have waited.
-	unwaited *trial
 }
 
 // judgePast tries a look's rules on its windows, and gives it an outcome.
@@ -43,137 +35,92 @@ func (j *dangerJudge) tryAll(k *look, tallies *danger.Tallies) *outcome {
 		earliest, rules = min(earliest, t.from), append(rules, t.rule)
 	}
 	l, found := j.begin(k.evaluation, tallies, earliest, rules), &outcome{idle: true}
-	l.seen.caughtUp = tallies != j.tallies
 	for _, t := range k.trials {
-		if j.try(l, &t); len(t.asks) > 0 && l.seen.catchUp(l.now) {
-			j.try(l, &t)
+		spells, thin := t.spells(l)
+		found.met = found.met || len(spells) > 0
+		waits := false
+		for i := range spells {
+			waits = !j.tell(l, t.rule, &spells[i], k.waits(&t)) || waits
 		}
-		found.met = found.met || len(t.spells) > 0
-		if waits := j.tellFindings(l, &t, k.waits(&t)); waits || t.thin || t.unsure {
-			found.putOff, found.idle = true, found.idle && !waits && j.addsNothing(l, &t)
+		if waits || thin {
+			found.putOff, found.idle = true, found.idle && !waits && j.addsNothing(l, t)
 		}
 	}
 	found.news = len(j.briefOf(l.subregion).findings) > 0
 	return found
 }
 
-// try finds a trial's spells and asks, under the alarms as they are.
-func (j *dangerJudge) try(l evaluation, t *trial) {
-	t.given = j.caseOf(l, &t.edition, t.rule, alarm.Span{From: t.from, To: t.ends.To})
-	t.given.AtLeast = t.atLeast
-	t.run()
-}
-
-func (t *trial) run() {
-	r, c := t.rule, &t.given
-	whole := trial{rule: r, ends: t.ends, from: t.from, given: *c}
-	whole.given.AtLeast, whole.given.Stood = 0, slices.Clone(c.Stood)
+// spells returns those that reach the trial's ends. thin says that they have had to leave a window out.
+func (t *trial) spells(l evaluation) (spells []danger.Spell, thin bool) {
+	since := func(from roster.Time) ([]danger.Spell, bool) {
+		past := l.seen.Past(l.subregion, t.rule, t.scale, alarm.Span{From: from, To: t.ends.To})
+		past.AtLeast = t.atLeast
+		return t.rule.Spells(past)
+	}
 	// What came before the ends matters only to a spell that reaches them.
-	if t.spells, t.thin = r.SpellsIn(*c, t.ends.From, t.ends.To); t.from < t.ends.From && t.spells != nil {
-		t.spells, t.thin = r.SpellsIn(*c, t.from, t.ends.To)
+	if spells, thin = since(t.ends.From); t.from < t.ends.From && spells != nil {
+		spells, thin = since(t.from)
 	}
-	for _, spell := range t.spells {
-		c.Stood = append(c.Stood, alarm.Span{From: spell.First, To: spell.Last})
-	}
-	t.asks, t.unsure = r.Uncovered(*c, t.ends.From, t.ends.To)
-	if t.unwaited = nil; c.AtLeast > 0 && (t.thin || t.unsure) {
-		whole.run()
-		t.unwaited = &whole
-	}
+	return slices.DeleteFunc(spells, func(s danger.Spell) bool { return s.Last <= t.ends.From }), thin
 }
 
-// tellFindings records what a trial has found, and reports whether something has been put off. A late danger is if it waits.
-func (j *dangerJudge) tellFindings(l evaluation, t *trial, waits bool) (putOff bool) {
-	e, r := &t.edition, t.rule
-	for i := range t.spells {
-		spell := &t.spells[i]
-		own := take(&t.asks, func(a danger.Ask) bool { return spell.First <= a.At && a.At <= spell.Last })
-		if spell.Last > t.ends.From && !j.tell(l, e, r, spell, own, waits) {
-			putOff = true
-		}
-	}
-	// What is left is growth while the rule stood and was not met.
-	for _, a := range t.asks {
-		then := l
-		if then.present = a.At; !j.raiseUnmet(then, r, []danger.Ask{a}) {
-			at := r.DateOfGrowth(t.given, a)
-			j.tell(l, e, r, &danger.Spell{First: at, Last: at, Worst: t.given.Heard(0, at.Add(-r.Window()), at)}, []danger.Ask{a}, false)
-		}
-	}
-	return putOff
-}
-
-// take moves some asks out of a list.
-func take(asks *[]danger.Ask, which func(danger.Ask) bool) (taken []danger.Ask) {
-	for _, a := range *asks {
-		if which(a) {
-			taken = append(taken, a)
-		}
-	}
-	*asks = slices.DeleteFunc(*asks, which)
-	return taken
-}
-
-// tell records a spell's asks, and whatever else it adds to the subregion's alarms. It reports false if a late one has to wait.
-func (j *dangerJudge) tell(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell, asks []danger.Ask, waits bool) bool {
-	s, log, during := l.subregion, j.logOf(l.subregion), alarm.Span{From: spell.First, To: spell.Last}
+// tell records whatever a spell adds to the subregion's alarms. It reports false if that is a late danger, and has to wait.
+func (j *dangerJudge) tell(l evaluation, r *danger.Rule, spell *danger.Spell, waits bool) bool {
+	s, during, f := l.subregion, alarm.Span{From: spell.First, To: spell.Last}, j.findingOf(l.subregion, r, spell.Cells)
 	if l.present.Sub(spell.Last) <= j.lateAfter() && j.rules.current().Fits(s, r.Threshold) { // it is recent enough to stand
-		fresh, then := take(&asks, func(a danger.Ask) bool { return j.onTime(l, a.At) }), l
+		then := l
 		// A look that is ahead of the watermark can find minutes of a spell at once, and none of that is late.
-		if then.present = spell.First; j.headStart() > 0 && j.onTime(l, spell.First) && log.StoodThroughout(then.window(), levelOf(r), likeOf(r)) == nil {
-			j.raise(then, r, take(&fresh, func(a danger.Ask) bool { return a.At <= spell.First }))
+		if then.present = spell.First; j.headStart() > 0 && j.onTime(l, spell.First) && j.stood(s, r, then.window()) == nil {
+			j.raise(then, r, spell.Cells)
 		}
-		if then.present = spell.Last; len(fresh) > 0 || log.StoodThroughout(then.window(), levelOf(r), likeOf(r)) == nil {
-			j.raise(then, r, fresh)
+		if then.present = spell.Last; j.stood(s, r, then.window()) == nil {
+			j.raise(then, r, spell.Cells)
 		}
 	}
-	m := &alarm.Measure{Rule: new(r.Threshold), Stirring: roster.Span{First: s, Last: s}, Peak: j.peakOfSpell(l, e, r, spell)}
-	if told := j.toldOf(s, r, spell, asks); told != nil {
+	m := &alarm.Measure{Rule: new(r.Threshold), Peak: j.peakOfSpell(l, r, spell)}
+	told := j.stood(s, r, during)
+	switch open := j.openDanger(s); {
+	case told == nil:
+	case told.HasShown(&f):
 		if m.Peak.Beats(told.Peak()) {
-			j.record(s, told[0].Amendment(l.date, m))
+			j.record(s, told[0].Amendment(l.date, alarm.Finding{}, m))
 		}
+		return true
+	case open != nil && open.OpenCells(f.Class, f.Level).Any() && slices.ContainsFunc(told, func(e alarm.Episode) bool { return e.Is(open) }):
+		// The danger has stood ever since, so these cells are a part of it.
+		j.record(s, open.Amendment(l.date, f, m))
 		return true
 	}
 	if waits {
 		return false
 	}
-	m.GoesOn = slices.ContainsFunc(log.OfKind(alarm.LateDanger), func(e alarm.Episode) bool {
-		return e.Lasted().Overlaps(during) && slices.ContainsFunc(asks, func(a danger.Ask) bool { return a.At > e.AskedAt() })
-	})
 	places := r.Places(j.plan, s, spell.Worst)
-	m.Rate = r.RateAt(j.plan, s, spell.Worst, places...)
-	j.recordAsking(s, &alarm.Event{At: l.date, Step: alarm.Raise, During: during, Measure: m, Finding: alarm.Finding{Kind: alarm.LateDanger,
-		Cause: causeOf(r), Name: r.Name, Reason: r.Explain(s, spell.Worst), KM: hull(places), Extent: alarm.DangerExtent(r.Level, m.Peak)}}, asks)
+	m.Rate, m.Unplaced = r.RateAt(j.plan, s, spell.Worst, places...), lackPlaces(spell.Worst)
+	f.Kind, f.Cause, f.Name, f.Reason = alarm.LateDanger, causeOf(r), r.Name, r.Explain(s, spell.Worst)
+	f.KM, f.Extent = hull(places), alarm.DangerExtent(r.Level, m.Peak)
+	ev := &alarm.Event{At: l.date, Step: alarm.Raise, During: during, Measure: m, Finding: f}
+	if due := alarm.LastReminder(spell.Last, j.plan.Start, j.plan.InForce().Remind); j.logOf(s).GoesOn(during, due) {
+		ev.Reminder = due
+	}
+	j.record(s, ev)
 	return true
 }
 
-func (j *dangerJudge) peakOfSpell(l evaluation, e *edition, r *danger.Rule, spell *danger.Spell) *api.Peak {
-	return j.peakOf(l, e, r, alarm.Span{From: spell.First.Add(-r.Window()), To: spell.Last})
+func (j *dangerJudge) peakOfSpell(l evaluation, r *danger.Rule, spell *danger.Spell) *api.Peak {
+	return l.seen.peak(r, alarm.Span{From: spell.First.Add(-r.Window()), To: spell.Last})
 }
 
-// toldOf returns the alarms that have shown all of a spell and made its asks, or nil.
-func (j *dangerJudge) toldOf(s int, r *danger.Rule, spell *danger.Spell, asks []danger.Ask) alarm.Incident {
-	told := j.logOf(s).StoodThroughout(alarm.Span{From: spell.First, To: spell.Last}, levelOf(r), likeOf(r))
-	if told == nil || !told.Repeats(asks, j.plan.InForce().Remind) {
-		return nil
-	}
-	return told
+// stood returns the episodes that between them have had a danger as grave as a rule's for all of some time, or nil.
+func (j *dangerJudge) stood(s int, r *danger.Rule, during alarm.Span) alarm.Incident {
+	return j.logOf(s).StoodThroughout(during, levelOf(r), likeOf(r))
 }
 
-// addsNothing reports whether the alarms have all that a trial's thin windows can give: its level, length, peak and asks.
-func (j *dangerJudge) addsNothing(l evaluation, t *trial) bool {
-	if t.unwaited == nil {
-		return false
-	}
-	asks := slices.Clone(t.unwaited.asks)
-	for _, spell := range t.unwaited.spells {
-		own := take(&asks, func(a danger.Ask) bool { return spell.First <= a.At && a.At <= spell.Last })
-		if spell.Last <= t.ends.From {
-			continue
-		}
-		if told := j.toldOf(l.subregion, t.rule, &spell, own); told == nil || j.peakOfSpell(l, &t.edition, t.rule, &spell).Beats(told.Peak()) {
-			return false
-		}
-	}
-	return len(asks) == 0
+// addsNothing reports whether the alarms have all that a trial's thin windows can give, once they have waited: its level, cells and peak.
+func (j *dangerJudge) addsNothing(l evaluation, t trial) bool {
+	t.atLeast = 0
+	spells, _ := t.spells(l)
+	return !slices.ContainsFunc(spells, func(spell danger.Spell) bool {
+		told := j.stood(l.subregion, t.rule, alarm.Span{From: spell.First, To: spell.Last})
+		return told == nil || !told.HasShown(new(j.findingOf(l.subregion, t.rule, spell.Cells))) || j.peakOfSpell(l, t.rule, &spell).Beats(told.Peak())
+	})
 }

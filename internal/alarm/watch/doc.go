@@ -15,9 +15,10 @@
 // Readings that are less than a minute late, or that still meet the rule, open an ordinary alarm. That takes in any
 // late finding of the same flood, and is then late only if the finding is earlier or half as high again.
 //
-// A backlog asks once for each spell, however many reminders that would have sent. Once it has asked, dangers that
-// are no graver wait until it has stopped arriving, for 5 minutes at most. If it is still full of holes by then, its
-// pieces may each ask. The present and the last 10 minutes are judged first. In each second, a control process then
+// Later readings open cells for their own time, unless some alarm of that time has had those cells at those steps. A backlog
+// asks once for each spell, however many reminders that would have sent. Once it has asked, dangers that are no graver wait
+// until it has stopped arriving, for 5 minutes at most. If it is still full of holes by then, its pieces may each ask.
+// The present and the last 10 minutes are judged first. In each second, a control process then
 // works through the older readings of ten subregions: 100 minutes of each, or 10 minutes of a flood.
 //
 // # Silence

@@ -102,7 +102,6 @@ func (w *Watcher) WatchIsolation(s int) {
 	case w.states.of(sub).health.outFor(w.clock.Now(), watched.DownAfter) && w.process.Age() >= watched.SettleAfter && !w.host.MayBePoor() &&
 		!saidToBeOut(sub) && sub.Alarms.Standing(alarm.Isolation, "") == nil:
 		w.office.Raise(sub, alarm.Finding{Kind: alarm.Isolation, Extent: alarm.Extent{Level: levelImpaired},
-			First: sub.Index == w.layout.Owned.First, Last: sub.Index == w.layout.Owned.Last,
 			Reason: fmt.Sprintf("Control process %d cannot reach most of its storage nodes. It may be the one that is cut off.", w.index)})
 	default:
 		w.restateHeard(sub)

@@ -151,6 +151,7 @@ func (r *rig) dangerAsks() (asks int) {
 
 // watchDanger judges a subregion's present, and as much of the past as is due.
 func (r *rig) watchDanger(sub *view.Subregion) {
+	r.watcher.WatchOpen(sub.Index)
 	r.watcher.WatchDanger(sub.Index, 0)
 	parttest.Finish(r.watcher.JudgeDanger)
 }

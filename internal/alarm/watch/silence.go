@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -105,27 +104,42 @@ func (w *Watcher) WatchSilence(s int) {
 		f = alarm.CrowdedOutFinding(sub.Index, count)
 	}
 	f.KM = w.placeOf(sub, missedOne)
+	f.Locate(w.plan, sub.Index, w.settledAmong(sub, missedOne, path))
 	var dead []api.Sensor
 	if w.audible(sub) {
 		dead = hearing.addDead(state.dead, missedOne)
 	}
-	if newly := w.newlyLost(sub, path); newly != nil {
-		ev := sub.Alarms.RaiseAgain(date, f)
-		ev.Newly = fmt.Sprintf("The latest cluster to fall silent, of at least %d, was at km %v.", len(newly), new(alarm.LastHeardAt(newly)))
-		w.recordSilence(sub, ev, dead)
-		return
-	}
 	if w.knowsLess(sub, hearing, silent, f) {
 		last := sub.Alarms.Standing(api.Silence, "").LastRaise("")
-		if f.Level <= last.Level {
+		if f.Level <= last.Level && !f.Cells.Passes(sub.Alarms.Standing(api.Silence, "").OpenCells("", 0)) {
 			return
 		}
 		// What is graver is told at once, and keeps the standing count and place.
-		km := f.KM.Join(last.KM)
+		found := f
 		f = alarm.SilenceFinding(w.density(), sub.Index, last.Size, stopped, w.stayedClear(sub))
-		f.KM = km
+		f.KM, f.Cells, f.Along = found.KM.Join(last.KM), found.Cells, found.Along
 	}
 	w.recordSilence(sub, sub.Alarms.Raise(date, f), dead)
+}
+
+// settledAmong returns those of a subregion's lost sensors that count towards its cells. Behind a failing path the living come and
+// go all the time, so there an open alarm counts only those that stay unheard for longer than relays take to recover.
+func (w *Watcher) settledAmong(sub *watched.Subregion, lost []api.Sensor, path *passages) []api.Sensor {
+	if path.ownClear || sub.Alarms.Standing(api.Silence, "") == nil {
+		return lost
+	}
+	until := w.plan.WatermarkAt(w.clock.Date()).Add(-relayRecovery).Stamp()
+	return slices.DeleteFunc(slices.Clone(lost), func(s api.Sensor) bool { return s.LastHeard != nil && *s.LastHeard > until })
+}
+
+// placeOf returns where a subregion's lost sensors were last heard. It takes in those that have missed only one slot, if they are a cluster elsewhere.
+func (w *Watcher) placeOf(sub *watched.Subregion, missedOne []api.Sensor) api.KMRange {
+	km := alarm.LastHeardAt(w.states.of(sub).silence.lost)
+	elsewhere := slices.DeleteFunc(slices.Clone(missedOne), func(s api.Sensor) bool { return 1000*km.From-w.plan.Range <= s.X && s.X <= 1000*km.To+w.plan.Range })
+	if len(elsewhere) > 0 && alarm.Clustered(w.density(), w.clock.Date(), sub.Index, elsewhere, nil) {
+		return km.Join(alarm.LastHeardAt(elsewhere))
+	}
+	return km
 }
 
 // recordedDead returns those of some silent sensors that a subregion's latest silence gave as dead, and that have not been heard since.

@@ -66,7 +66,7 @@ func (f *field) run(d time.Duration, look func()) {
 }
 
 // Patches drown in three places, moments or minutes apart, among sensors of which some are retired. The operator
-// answers each ask at once, or never. Each patch must be in the km of an ask within two periods and the lag.
+// answers each ask at once, or never. A cell of each patch must ask within two periods and the lag.
 func TestRandomDrowningsAreEachShownInTheirPlace(t *testing.T) {
 	for seed := range uint64(36) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -89,7 +89,7 @@ func TestRandomDrowningsAreEachShownInTheirPlace(t *testing.T) {
 			})
 			var patches [][]roster.SensorID
 			at := f.Now().Add(3 * f.Plan.Period)
-			for _, quarter := range random.Perm(4)[:3] {
+			for _, quarter := range random.Perm(4)[:3] { // each begins in a cell of its own
 				at = at.Add(time.Duration(random.IntN(100)) * time.Second)
 				patches = append(patches, serving[quarter*len(serving)/4:][:3+random.IntN(4)])
 				for _, id := range patches[len(patches)-1] {
@@ -99,14 +99,14 @@ func TestRandomDrowningsAreEachShownInTheirPlace(t *testing.T) {
 			allowed := 2*f.Plan.Period + f.Plan.Lag + 3*time.Second
 			f.run(at.Sub(f.Now())+allowed+time.Minute, look)
 
-			var asks []*alarm.Event
+			var asks []alarm.Ask
 			for _, e := range f.Sub.Alarms.OfKind(api.Silence) {
-				asks = append(asks, e.AskingEvents()...)
+				asks = append(asks, e.Asks...)
 			}
 			for _, patch := range patches {
 				drowned := f.dead[patch[0]]
-				if !slices.ContainsFunc(asks, func(ask *alarm.Event) bool {
-					inside := func(id roster.SensorID) bool { return ask.KM.Contains(f.Plan.KM(2, f.cellOf(id))) }
+				if !slices.ContainsFunc(asks, func(ask alarm.Ask) bool {
+					inside := func(id roster.SensorID) bool { _, open := ask.Cells.At(1 + f.Plan.CellOf(f.cellOf(id))); return open }
 					return drowned < ask.At && ask.At <= drowned.Add(allowed) && slices.ContainsFunc(patch, inside)
 				}) {
 					t.Errorf("no ask has shown the %d sensors that drowned at km %v", len(patch), f.Plan.KM(2, f.cellOf(patch[0])))
@@ -119,30 +119,20 @@ func TestRandomDrowningsAreEachShownInTheirPlace(t *testing.T) {
 	}
 }
 
-func TestAnUnansweredSilenceRestsBeforeItAsksAboutTheSamePlace(t *testing.T) {
+func TestASilenceAsksAgainInOneCellOnlyForEachFurtherPatch(t *testing.T) {
 	t.Parallel()
-	for _, answered := range []bool{false, true} {
-		f := newField(t)
-		asksAfter := func(d time.Duration, drowned []roster.SensorID) int {
-			for _, id := range drowned {
-				f.dead[id] = f.Now()
-			}
-			f.run(d, func() { f.watcher.WatchSilence(f.Sub.Index) })
-			return len(f.Sub.Alarms.Latest(api.Silence).Asks)
+	f := newField(t)
+	asksAfter := func(drowned []roster.SensorID) int {
+		for _, id := range drowned {
+			f.dead[id] = f.Now()
 		}
-		f.run(3*time.Minute, func() {})
-		first := asksAfter(100*time.Second, f.members[:20])
-		if asks := asksAfter(2*time.Minute, f.members[20:23]); asks != first {
-			t.Fatalf("it asks %d more times within its rest", asks-first)
-		}
-		wait := unansweredRest
-		if answered {
-			f.Office.RecordEvent(f.Sub, f.Sub.Alarms.Latest(api.Silence).Answer(f.Now(), alarm.Acknowledge, api.Action{At: f.Now().Stamp()}))
-			wait = 4 * time.Second
-		}
-		if asks := asksAfter(wait, nil); asks != first+1 {
-			t.Errorf("answered: %v; it then asks %d more times", answered, asks-first)
-		}
+		f.run(3*time.Minute, func() { f.watcher.WatchSilence(f.Sub.Index) })
+		return len(f.Sub.Alarms.Latest(api.Silence).Asks)
+	}
+	f.run(3*time.Minute, func() {})
+	first := asksAfter(f.members[10:13])
+	if more, lone, patch := asksAfter(f.members[13:15]), asksAfter(f.members[150:151]), asksAfter(f.members[15:18]); more != first || lone != first || patch != first+1 {
+		t.Errorf("it has asked %d, %d, %d and %d times", first, more, lone, patch)
 	}
 }
 

@@ -28,8 +28,9 @@ type dangers struct {
 	judged map[any]bool
 	// owed is since when a control process must show an alarm.
 	owed map[dangerDue]api.Time
-	// calm is when its readings were last far from the rule, with an alarm open.
-	calm map[dangerDue]api.Time
+	// placesTried is when its cells were last held against the truth, and listed has each open alarm as it was last seen.
+	placesTried map[dangerDue]api.Time
+	listed      map[listedBy]*api.Alarm
 	// past has an entry for each control process and subregion.
 	past map[dangerDue]*hindsight
 }
@@ -68,7 +69,6 @@ func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 		d.rules = o.Rules
 		clear(d.placed)
 		clear(d.owed)
-		clear(d.calm)
 	}
 	earliest(&d.began, at)
 	if len(d.rules) == 0 || h.options.Covers != nil {
@@ -77,7 +77,8 @@ func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 	levels := map[int]api.Level{}
 	for i := range o.Alarms {
 		if a := &o.Alarms[i]; a.Kind == api.Danger {
-			j.realDanger(a, o.Alarms, at)
+			j.realDanger(a, at)
+			j.newCellsAsk(a, o)
 			subregions, level := standing(a)
 			for _, s := range subregions {
 				if levels[s] != api.LevelAction {
@@ -100,9 +101,7 @@ func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 				due := dangerDue{o.Control, s, r.Name}
 				j.dueDanger(due, r, at, max(acted, d.changed), node.State == api.StateUp, lasting[due], levels[s])
 				if _, owed := d.owed[due]; owed {
-					j.dueAsk(due, o)
-				} else if levels[s] != "" && node.State == api.StateUp {
-					j.noteCalm(due, r, at)
+					j.dueCells(due, r, o)
 				}
 			}
 			j.pastDanger(o, node)
@@ -216,7 +215,7 @@ func meets(r *api.Rule, beyond, of int) bool {
 }
 
 // realDanger checks, once each, that an alarm's subregions met a rule and that its peak was read.
-func (j *judge) realDanger(a *api.Alarm, listed []api.Alarm, at api.Time) {
+func (j *judge) realDanger(a *api.Alarm, at api.Time) {
 	d, h := &j.dangers, j.history
 	if p := a.Peak; p != nil && h.scope.Contains(p.Subregion) && p.Time > h.forgotten && !d.judged[[2]any{p.Sensor, p.Time}] {
 		d.judged[[2]any{p.Sensor, p.Time}] = true
@@ -229,7 +228,7 @@ func (j *judge) realDanger(a *api.Alarm, listed []api.Alarm, at api.Time) {
 	// Readings that are no more than a period overdue still open an ordinary alarm.
 	began := min(a.Opened, at) - millis(h.options.Lag) - h.period - 10*second
 	if a.Late || a.During != nil {
-		j.lateIsDated(a, listed, at)
+		j.lateIsDated(a, at)
 	}
 	if a.During != nil {
 		began = min(began, a.During.From)

@@ -177,8 +177,8 @@ func TestOnlyAnOutageOfItsOwnShardExcusesAnAlarmThatALookMissed(t *testing.T) {
 	}
 }
 
-// watched has 50 sensors report for four minutes, one in each 10 m of subregion 1, under one rule and with no alarm.
-func watched(rule api.Threshold, value func(sensor int, t api.Time) float64) *Result {
+// watched has 50 sensors report for four minutes, one in each 10 m of subregion 1, under one rule and with only the alarms that are given.
+func watched(rule api.Threshold, value func(sensor int, t api.Time) float64, listed ...func(api.Time) api.Alarm) *Result {
 	w := new(world)
 	rule.Kind, rule.Level, rule.Over = "pressure", api.LevelWarning, api.Duration(2*time.Minute)
 	for t := start; t < start+4*minute; t += 30 * second {
@@ -193,6 +193,10 @@ func watched(rule api.Threshold, value func(sensor int, t api.Time) float64) *Re
 		w.observations = append(w.observations, loadgen.Observation{
 			At: nanos(at), Rules: []api.Rule{{Name: "only", Threshold: rule}}, Nodes: []api.Node{{Subregion: 1, State: api.StateUp}},
 		})
+		for _, alarm := range listed {
+			last := &w.observations[len(w.observations)-1]
+			last.Alarms = append(last.Alarms, alarm(at))
+		}
 	}
 	return w.checker(Options{Network: Network{Length: 500}}).Result()
 }

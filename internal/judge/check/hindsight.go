@@ -155,7 +155,7 @@ func (h *history) plainDanger(s int, rules []*api.Rule) []*api.Rule {
 }
 
 // lateIsDated checks, once for each span, that a late alarm's danger began and ended when it says.
-func (j *judge) lateIsDated(a *api.Alarm, listed []api.Alarm, at api.Time) {
+func (j *judge) lateIsDated(a *api.Alarm, at api.Time) {
 	d, h := &j.dangers, j.history
 	if a.During == nil {
 		j.breach(dangerIsReal, at, "alarm %s is late, but does not say when its danger was", a.ID)
@@ -167,23 +167,9 @@ func (j *judge) lateIsDated(a *api.Alarm, listed []api.Alarm, at api.Time) {
 	d.judged[*a.During] = true
 	for _, t := range []api.Time{a.During.From, a.During.To} {
 		if !slices.ContainsFunc(a.Affected, func(s int) bool {
-			return !h.scope.Contains(s) || j.mayHaveAlarmed(s, interval{t - second, t}) || j.grewWhileShown(s, t, listed)
+			return !h.scope.Contains(s) || j.mayHaveAlarmed(s, interval{t - second, t})
 		}) {
 			j.breach(dangerIsReal, at, "alarm %s dates its danger %v, when none of its subregions met a rule", a.ID, t)
 		}
 	}
-}
-
-// grewWhileShown reports whether a window has a reading half as far again as a rule's limit, and an alarm
-// that had opened by its end still stood then. Such a reading asks by itself, though the rule is no longer met.
-func (j *judge) grewWhileShown(s int, end api.Time, listed []api.Alarm) bool {
-	return slices.ContainsFunc(j.dangers.rulesIn(s), func(r *api.Rule) bool {
-		far := func(x *reading) bool {
-			return r.Above != nil && x.value >= *r.Above*1.5 || r.Below != nil && x.value <= *r.Below/2
-		}
-		stood := func(a api.Alarm) bool {
-			return a.Kind == api.Danger && a.Opened < end && j.history.showed(&a, s, r.Level, interval{end, end})
-		}
-		return slices.ContainsFunc(j.history.taken(s, r, interval{end - millis(time.Duration(r.Over)), end}), far) && slices.ContainsFunc(listed, stood)
-	})
 }

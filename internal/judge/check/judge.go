@@ -39,7 +39,8 @@ func newJudge(h *history) *judge {
 	return &judge{
 		history: h, verdict: newVerdict(), sums: map[string]*streamSum{}, views: map[roster.Span]*view{}, poorSpells: map[*fault]siteTally{},
 		aboutProcess: map[string]api.AlarmKind{}, alarmed: map[int]interval{}, framed: map[string]bool{}, accused: map[string]bool{},
-		dangers:  dangers{placed: map[int][]*api.Rule{}, judged: map[any]bool{}, owed: map[dangerDue]api.Time{}, calm: map[dangerDue]api.Time{}, past: map[dangerDue]*hindsight{}},
+		dangers: dangers{placed: map[int][]*api.Rule{}, judged: map[any]bool{}, owed: map[dangerDue]api.Time{}, placesTried: map[dangerDue]api.Time{},
+			listed: map[listedBy]*api.Alarm{}, past: map[dangerDue]*hindsight{}},
 		silences: silences{judged: map[alarmPlace]bool{}, inSight: map[nodeView]api.Time{}},
 	}
 }

@@ -29,7 +29,7 @@ const (
 	positionsAreTrue  Rule = "a km is where the sensor was"
 	dangerIsReal      Rule = "a danger alarm's readings met a rule, and its peak was read"
 	dangerIsShown     Rule = "readings that meet a rule raise a danger alarm, and missing ones neither close nor lower it"
-	dangerAsksAgain   Rule = "a danger that comes after a calm asks for attention, whatever has held its alarm open"
+	everyPlaceAsks    Rule = "every place that meets a rule has an open cell, which asks until it is acknowledged at its step"
 	dangerIsJudged    Rule = "readings that meet a rule get an alarm for their time, however late they arrive"
 	alarmingComesOut  Rule = "most alarming readings are shown from inside an outage"
 	silenceIsReal     Rule = "no silence alarm without silent sensors"

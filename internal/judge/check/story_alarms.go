@@ -164,27 +164,27 @@ func (k *asks) relapses(a *api.Alarm) bool {
 	})
 }
 
-// newsOf compares an alarm with what was last shown of it. Within a subregion, only a danger's own words tell what is new.
+// newsOf compares an alarm with what was last shown of it. Within a subregion, only its own words tell what is new.
 func newsOf(a *api.Alarm, was *lastAsk) News {
 	says := func(words ...string) bool {
-		return slices.ContainsFunc(words, func(w string) bool { return strings.Contains(a.Why, w) })
+		return slices.ContainsFunc(words, func(w string) bool { return strings.Contains(cmp.Or(a.Why, a.Detail), w) })
 	}
 	switch {
 	case says("arrived late") || a.Late && (was == nil || !was.Late):
 		return Backlog
-	case was == nil && says("met anew"):
-		return Return
-	case was == nil || adds(a.Subregions, was.Subregions) && !says("met anew") || adds(a.Affected, was.Affected) || adds(a.Processes, was.Processes) || says("is new"):
+	case was == nil || adds(a.Affected, was.Affected) || adds(a.Processes, was.Processes):
 		return NewPlace
-	case says("met anew"):
+	case adds(a.Subregions, was.Subregions) && a.Kind == api.Danger:
 		return Return
-	case says("no place"):
+	case says("at no one place"):
 		return Doubt
+	case adds(a.Subregions, was.Subregions) || says("is new"):
+		return NewPlace
 	case says("reminder"):
 		return Reminder
 	case says("graver") || a.Level == api.LevelAction && was.Level != a.Level || adds(a.Proven, was.Proven) || adds(a.Suspects, was.Suspects):
 		return NewLevel
-	case says("grown", "nothing like that") || a.Kind == api.Silence && a.Reason != was.Reason:
+	case says("grown") || a.Kind == api.Silence && a.Reason != was.Reason:
 		return NewSize
 	}
 	return NothingNew

@@ -46,9 +46,8 @@ func TestAPlaceIsNewsOnlyOnceUnlessItHasRecovered(t *testing.T) {
 		want   News
 	}{
 		"it came within one notice": {[]*api.Alarm{alarm(0, "", 1), alarm(second, "", 1, 2), alarm(2*second, "", 1, 2)}, false, NothingNew},
-		"it recovered":              {[]*api.Alarm{alarm(0, "", 1, 2), alarm(0, "", 1), alarm(minute, "", 1, 2)}, false, NewPlace},
+		"it recovered":              {[]*api.Alarm{alarm(0, "", 1, 2), alarm(0, "", 1), alarm(minute, "", 1, 2)}, false, Return},
 		"a marked list lacked it":   {[]*api.Alarm{alarm(0, "", 1, 2), alarm(0, "", 1), alarm(minute, "", 1, 2)}, true, NothingNew},
-		"a danger flaps":            {[]*api.Alarm{alarm(0, "", 1, 2), alarm(0, "", 1), alarm(minute, "met anew", 1, 2)}, false, Return},
 	} {
 		k := asks{last: map[string]*lastAsk{}}
 		for _, a := range tc.looks {

@@ -215,7 +215,7 @@ func (o *Sight) measure(plan *roster.Plan, w *sighting) error {
 		}
 		met := roster.Never
 		for _, r := range rules.In(s) {
-			if spells, _ := r.Spells(readings, from, to, 0, func(roster.Time) danger.Neighbour { return func(int) []danger.Reading { return nil } }); len(spells) > 0 {
+			if spells, _ := r.Spells(danger.Past{Ends: danger.Span{From: from, To: to}, Readings: readings, Beside: danger.Alone, Scale: r.ScaleOf(plan, nil)}); len(spells) > 0 {
 				met = min(met, spells[0].First)
 			}
 		}

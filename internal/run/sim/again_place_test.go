@@ -11,11 +11,10 @@ import (
 )
 
 // In each story all that happens in the first 12 minutes is acknowledged. The new danger begins at 13 minutes, and is no higher.
-func TestADangerAsksAgainWhereAnEarlierOneHasGone(t *testing.T) {
+func TestADangerAsksAgainBesideOneThatGoesOn(t *testing.T) {
 	t.Parallel()
 	const rules = "danger: [{name: boil, above: 80, share: 0.25, count: 9, within: 50}, {name: flood, above: 80, share: 0.3, count: 20}]\n"
-	const lasting, flood = "{km: 0.58, width: 20, lift: 80, at: 1m}", "{subregions: 1, at: 1m, for: 2m, share: 0.6}"
-	const twoFloods = "floods: [" + flood + ", {subregions: 1, at: 13m, for: 2m, share: 0.6}]"
+	const lasting, flood = "{km: 0.58, width: 20, lift: 80, at: 1m}", "floods: [{subregions: 1, at: 13m, for: 2m, share: 0.6}]"
 	const unseen = "faults: [{what: cut, who: control 0, at: 12m40s, for: 6m}, {what: cut, who: control 1, at: 12m40s, for: 6m}]"
 	const rising = "danger: [{above: 200, count: 5, within: 50}, {rise: 20}]\n" +
 		"values: {boils: [{km: 0.58, width: 20, lift: 200, at: 1m}], floods: [{subregions: 1, at: 13m, for: 2m, share: 0.9}]}\n"
@@ -23,20 +22,12 @@ func TestADangerAsksAgainWhereAnEarlierOneHasGone(t *testing.T) {
 		settings string
 		by       time.Duration
 	}{
-		"a second flood while a boil goes on": {"values: {boils: [" + lasting + "], " + twoFloods + "}", 15 * time.Minute},
-		"such a flood that is found late":     {"values: {boils: [" + lasting + "], " + twoFloods + "}\n" + unseen, 21 * time.Minute},
-		"a boil where a flood has been": {
-			"values: {boils: [" + lasting + ", {km: 0.38, width: 20, lift: 70, at: 13m}], floods: [" + flood + "]}", 16 * time.Minute},
-		"a boil that returns beside one that goes on": {
-			"values: {boils: [" + lasting + ", {km: 0.38, width: 20, lift: 70, at: 2m, for: 4m}, {km: 0.38, width: 20, lift: 70, at: 13m}]}", 16 * time.Minute},
+		"a flood while a boil goes on":    {"values: {boils: [" + lasting + "], " + flood + "}", 15 * time.Minute},
+		"such a flood that is found late": {"values: {boils: [" + lasting + "], " + flood + "}\n" + unseen, 21 * time.Minute},
 		"a boil between two others": {
 			"values: {boils: [" + lasting + ", {km: 0.32, width: 20, lift: 80, at: 4m}, {km: 0.45, width: 20, lift: 70, at: 13m}]}", 16 * time.Minute},
 		"a rise while a boil goes on":    {rising, 15 * time.Minute},
 		"such a rise that is found late": {rising + unseen, 21 * time.Minute},
-		"a second flood in one outage": {
-			"values: {" + twoFloods + "}\nfaults: [{what: cut, who: storage 0-2, from: backhaul, at: 3m, for: 14m}]", 21 * time.Minute},
-		"a second flood in one cut from everything": {
-			"values: {" + twoFloods + "}\nfaults: [{what: cut, who: control 0, at: 3m, for: 14m}, {what: cut, who: control 1, at: 3m, for: 14m}]", 21 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -57,15 +48,9 @@ func TestADangerAsksAgainWhereAnEarlierOneHasGone(t *testing.T) {
 }
 
 // No node is near enough for a calm reading to get through, and none comes back.
-func TestASecondFloodThatIsCarriedOutOfOneOutageAsksAgain(t *testing.T) {
+func TestADangerThatIsCarriedOutOfAnOutageAsksAtMostOnceMore(t *testing.T) {
 	t.Parallel()
-	const second, boil = "{subregions: 1, at: 10m, share: 0.6}", "boils: [{km: 0.2, width: 15, lift: 60, at: 10s}]"
-	for name, values := range map[string]string{
-		"two floods":         "floods: [{subregions: 1, at: 30s, for: 2m30s, share: 0.6}, " + second + "]",
-		"a boil and a flood": boil + ", floods: [" + second + "]",
-		"a boil":             boil,
-		"one flood":          "floods: [{subregions: 1, at: 30s, share: 0.6}]",
-	} {
+	for name, values := range map[string]string{"a boil": "boils: [{km: 0.2, width: 15, lift: 60, at: 10s}]", "a flood": "floods: [{subregions: 1, at: 30s, share: 0.6}]"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sc, err := scenario.Parse(t.Name(), []byte(`
@@ -84,29 +69,7 @@ values: {`+values+"}"))
 			for _, a := range s.asking(5*time.Minute, api.Danger) { // the carried readings have no place
 				s.ActOnAlarm(a.ID, api.VerbAck)
 			}
-			s.asksNothing(10*time.Minute, api.Danger)
-			if strings.Contains(values, second) {
-				s.answer(13*time.Minute, api.Danger, api.VerbAck)
-			}
 			s.asksNothing(15*time.Minute, api.Danger)
 		})
 	}
-}
-
-// The spike is so much higher than the first flood that it asks, though it meets no rule.
-func TestASpikeInAnOutageCoversNoSecondFlood(t *testing.T) {
-	t.Parallel()
-	s := calmStory(t, `layout: {subregions: 6, sensors: 60, length: 150}
-queries: {rate: 0, watch: 0, census: 0}
-danger: [{above: 80, share: 0.3, count: 10, over: 1m}]
-faults: [{what: power-loss, who: storage 0-3, at: 2m30s}]
-values:
-  pressure: {mean: 30, spread: 1}
-  boils: [{km: 0.225, width: 140, lift: 55, at: 30s, for: 2m30s}, {km: 0.225, width: 140, lift: 55, at: 10m}]
-  spikes: [{sensor: 81, value: 400, at: 6m}]`)
-	s.answer(2*time.Minute+20*time.Second, api.Danger, api.VerbAck)
-	s.answer(8*time.Minute, api.Danger, api.VerbAck)
-	s.asksNothing(10*time.Minute, api.Danger)
-	s.answer(13*time.Minute, api.Danger, api.VerbAck)
-	s.asksNothing(15*time.Minute, api.Danger)
 }

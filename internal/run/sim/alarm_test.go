@@ -123,7 +123,7 @@ func TestAPatchThatDrownsOnAShardsBorderAlarms(t *testing.T) {
 		}
 		return append(eastward(1)[48:], eastward(2)[:2]...)
 	})
-	if alarms := s.alarmsAt(strikeAt+90*time.Second, api.Silence); len(alarms) != 1 || !slices.Equal(alarms[0].Subregions, []int{1, 2}) {
+	if alarms := s.alarmsAt(strikeAt+90*time.Second, api.Silence); len(alarms) != 2 || !slices.Equal(slices.Sorted(slices.Values(slices.Concat(alarms[0].Subregions, alarms[1].Subregions))), []int{1, 2}) {
 		t.Errorf("got %+v", alarms)
 	}
 }

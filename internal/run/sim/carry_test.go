@@ -71,12 +71,12 @@ queries: {rate: 0, watch: 0.2, census: 0}
 			if all < 20 || len(owed) > all/10 || streamed == 0 {
 				t.Errorf("%d of %d alarming readings are not shown, and a stream had %d as pending", len(owed), all, streamed)
 			}
-			if danger := s.alarmsAt(s.Elapsed(), api.Danger); len(danger) != 1 || danger[0].Level != api.LevelAction || !strings.Contains(danger[0].Reason, "carried") {
+			if danger := s.alarmsAt(s.Elapsed(), api.Danger); len(danger) != 1 || danger[0].Level != api.LevelAction || !strings.Contains(danger[0].Detail, "carried") {
 				t.Errorf("the danger alarms are %+v", danger)
 			}
 			heard := false
 			for _, down := range s.alarmsAt(s.Elapsed(), api.NodeDown) {
-				heard = heard || strings.Contains(down.Reason, "are still heard")
+				heard = heard || strings.Contains(down.Detail, "are still heard")
 			}
 			if !heard {
 				t.Error("the outage's alarm does not say what is still heard")
@@ -106,7 +106,7 @@ faults: [{what: cut, who: storage 1-5, from: backhaul, at: 40s}]
 				t.Fatal(err)
 			}
 			danger := tellWith(t, sc, sim.Options{}).alarmsAt(200*time.Second, api.Danger)
-			if len(danger) != 1 || !slices.Equal(danger[0].Subregions, []int{3}) || !strings.Contains(danger[0].Reason, tc.says) {
+			if len(danger) != 1 || !slices.Equal(danger[0].Subregions, []int{3}) || !strings.Contains(danger[0].Detail, tc.says) {
 				t.Errorf("got %+v", danger)
 			}
 		})

@@ -40,7 +40,18 @@ func (s story) danger(at time.Duration) api.Alarm {
 	return alarms[0]
 }
 
-func TestOneFloodIsOneAlarmThroughRestartsAndAcrossShards(t *testing.T) {
+// dangers returns the two danger alarms that there must be by then, of the west shard and of the east.
+func (s story) dangers(at time.Duration) []api.Alarm {
+	s.Helper()
+	alarms := s.alarmsAt(at, api.Danger)
+	slices.SortFunc(alarms, func(a, b api.Alarm) int { return a.Affected[0] - b.Affected[0] })
+	if len(alarms) != 2 || slices.Max(alarms[0].Affected) > 2 || alarms[1].Affected[0] < 3 {
+		s.Fatalf("at %v, want a danger alarm in each shard, got %+v", at, alarms)
+	}
+	return alarms
+}
+
+func TestOneFloodIsOneAlarmInEachShardThroughRestarts(t *testing.T) {
 	s := calmUntil(t, `
 values: {floods: [{subregions: Pump house, at: 60s, for: 150s, share: 0.6}]}
 faults:
@@ -50,18 +61,18 @@ faults:
 	if alarms := s.alarmsAt(time.Minute, api.Danger); len(alarms) > 0 {
 		t.Fatalf("before the flood: %+v", alarms)
 	}
-	first := s.danger(95 * time.Second)
-	if !slices.Equal(first.Subregions, []int{2, 3}) || !slices.Equal(first.Stretches, []string{"Pump house"}) || first.KM.From < 0.4 || first.KM.To > 0.8 {
-		t.Errorf("its place: %+v", first)
-	}
-	if a := s.danger(210 * time.Second); a.ID != first.ID || a.Closed != nil || a.Level != api.LevelAction {
-		t.Errorf("at the crest: %+v", a)
-	}
-	last := s.danger(7 * time.Minute)
-	rows := slices.Concat(s.ask(7*time.Minute, 2).Readings, s.ask(s.Elapsed(), 3).Readings)
-	highest := slices.MaxFunc(rows, func(a, b api.Reading) int { return int(10 * (a.Value - b.Value)) })
-	if last.Closed == nil || last.Peak.Value != highest.Value || *last.Peak.KM != highest.KM || last.Rise == 0 {
-		t.Errorf("afterwards: %+v, and the highest row is %+v", last, highest)
+	first, crest, last := s.dangers(95*time.Second), s.dangers(210*time.Second), s.dangers(7*time.Minute)
+	for i, subregion := range []int{2, 3} {
+		if a := first[i]; !slices.Equal(a.Subregions, []int{subregion}) || !slices.Equal(a.Stretches, []string{"Pump house"}) || a.KM.From < 0.4 || a.KM.To > 0.8 {
+			t.Errorf("its place: %+v", a)
+		}
+		if a := crest[i]; a.ID != first[i].ID || a.Closed != nil || a.Level != api.LevelAction {
+			t.Errorf("at the crest: %+v", a)
+		}
+		highest := slices.MaxFunc(s.ask(s.Elapsed(), subregion).Readings, func(a, b api.Reading) int { return int(10 * (a.Value - b.Value)) })
+		if a := last[i]; a.Closed == nil || a.Peak.Value < highest.Value || a.Peak.Subregion == subregion && (a.Peak.Value != highest.Value || *a.Peak.KM != highest.KM) || a.Rise == 0 {
+			t.Errorf("afterwards: %+v, and the highest row is %+v", a, highest)
+		}
 	}
 }
 
@@ -130,8 +141,10 @@ func TestABoilOnABorderIsJudgedWhole(t *testing.T) {
 	const boil = "values: {boils: [{km: 0.6, width: 60, at: 20s, for: 2m}]}\ndanger: [{above: 80, count: 24, share: 0.25, within: 60}]"
 	for late, faults := range map[bool]string{false: "", true: controlsOut("what: cut, at: 10s, for: 5m")} {
 		t.Run(fmt.Sprint(late), func(t *testing.T) {
-			if a := calmUntil(t, boil+faults).danger(6*time.Minute + 30*time.Second); a.Late != late || a.KM.From < 0.55 || a.KM.To > 0.65 {
-				t.Errorf("%+v", a)
+			for _, a := range calmUntil(t, boil+faults).dangers(6*time.Minute + 30*time.Second) { // each side has had the larger half
+				if a.Late != late || a.KM.From < 0.55 || a.KM.To > 0.65 {
+					t.Errorf("%+v", a)
+				}
 			}
 		})
 	}
@@ -168,15 +181,17 @@ faults:
 		}
 	}
 	apply(40*time.Second, api.Rule{Name: "damp", Subregions: "1-4", Threshold: api.Threshold{Above: new(50.0), Count: 5}})
-	if a := s.danger(100 * time.Second); !slices.Equal(a.Subregions, []int{1, 2, 3, 4}) {
+	if a := s.dangers(100 * time.Second); !slices.Equal(slices.Concat(a[0].Subregions, a[1].Subregions), []int{1, 2, 3, 4}) {
 		t.Fatalf("under the new rule: %+v", a)
 	}
 	apply(100 * time.Second)
-	a := s.danger(150 * time.Second)
-	if a.Closed != nil || !strings.Contains(a.Reason, "taken away") {
-		t.Fatalf("once it is taken away: %+v", a)
+	for _, a := range s.dangers(150 * time.Second) {
+		if a.Closed != nil || !strings.Contains(a.Detail, "taken away") {
+			t.Fatalf("once it is taken away: %+v", a)
+		}
+		s.ActOnAlarm(a.ID, api.VerbClear)
 	}
-	if s.ActOnAlarm(a.ID, api.VerbClear); s.danger(4*time.Minute).Closed == nil {
+	if a := s.dangers(4 * time.Minute); a[0].Closed == nil || a[1].Closed == nil {
 		t.Error("once it is cleared, some shard still has the rule in force")
 	}
 }

@@ -32,11 +32,11 @@ func TestAnAlarmSaysWhenSilenceHoldsItOpen(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := calmUntil(t, "values: {boils: [{km: 0.3, width: 80, lift: 70, at: 20s, for: 150s}]}\nfaults: [{what: kill, who: subregion 1, share: "+share+", at: 150s}]")
 			const held = "silence holds the alarm open"
-			if a := s.danger(140 * time.Second); strings.Contains(a.Reason, held) {
-				t.Errorf("during the boil: %s", a.Reason)
+			if a := s.danger(140 * time.Second); strings.Contains(a.Detail, held) {
+				t.Errorf("during the boil: %s", a.Detail)
 			}
 			dated := regexp.MustCompile(`^\d of [^.]*, as of \d{4}-\d\d-\d\d [\d:]{8} UTC\. `)
-			if a := s.danger(6 * time.Minute); a.Closed != nil || !strings.Contains(a.Reason, held) || !dated.MatchString(a.Reason) {
+			if a := s.danger(6 * time.Minute); a.Closed != nil || !strings.Contains(a.Detail, held) || !dated.MatchString(a.Detail) {
 				t.Errorf("after it: %+v", a)
 			}
 		})
@@ -50,7 +50,7 @@ func TestAnAlarmSaysWhenTheWaterHasStoppedRising(t *testing.T) {
 	}
 	a := s.danger(12 * time.Minute)
 	if a.Rate.Direction != api.Steady || a.Fastest.PerMinute < 25 || a.Fastest.To >= a.Rate.From ||
-		!strings.Contains(a.Reason, a.Rate.Text("kPa")) || !strings.Contains(a.Reason, a.Fastest.Text("kPa")) {
+		!strings.Contains(a.Detail, a.Rate.Text("kPa")) || !strings.Contains(a.Detail, a.Fastest.Text("kPa")) {
 		t.Errorf("ten minutes later: %+v", a)
 	}
 }

@@ -22,7 +22,7 @@ func controlsOut(fault string) (faults string) {
 	return "\nfaults:" + faults
 }
 
-func TestAFloodThatPassesUnseenRaisesOneLateAlarm(t *testing.T) {
+func TestAFloodThatPassesUnseenRaisesOneLateAlarmInEachShard(t *testing.T) {
 	for name, faults := range map[string]string{
 		"control is cut off":   controlsOut("what: cut, at: 30s, for: 5m"),
 		"control has no disks": controlsOut("what: wipe, at: 30s, for: 5m"),
@@ -30,28 +30,36 @@ func TestAFloodThatPassesUnseenRaisesOneLateAlarm(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := calmUntil(t, "values: {floods: [{subregions: Pump house, at: 60s, for: 60s, share: 0.7}]}"+faults)
-			a := s.danger(9 * time.Minute)
-			if !a.Late || a.Closed != nil || a.Level != api.LevelAction || !slices.Equal(a.Subregions, []int{2, 3}) {
-				t.Fatalf("%+v", a)
+			began := time.Hour
+			for i, a := range s.dangers(9 * time.Minute) {
+				if !a.Late || a.Closed != nil || a.Level != api.LevelAction || !slices.Equal(a.Subregions, []int{2 + i}) {
+					t.Fatalf("%+v", a)
+				}
+				// The rules look back 2 minutes.
+				if from, to := s.into(a.During.From), s.into(a.During.To); from < time.Minute || to < 3*time.Minute || to > 4*time.Minute {
+					t.Errorf("the danger was from %v to %v", from, to)
+				}
+				began = min(began, s.into(a.During.From))
+				s.ActOnAlarm(a.ID, api.VerbAck)
 			}
-			// The rules look back 2 minutes.
-			if from, to := s.into(a.During.From), s.into(a.During.To); from < time.Minute || from > 90*time.Second || to < 3*time.Minute || to > 4*time.Minute {
-				t.Errorf("the danger was from %v to %v", from, to)
+			if began > 90*time.Second {
+				t.Errorf("the danger began at %v", began)
 			}
-			s.ActOnAlarm(a.ID, api.VerbAck)
-			if a := s.danger(s.Elapsed() + 10*time.Second); a.Closed == nil || a.Acknowledged == nil {
-				t.Errorf("once acknowledged: %+v", a)
+			for _, a := range s.dangers(s.Elapsed() + 10*time.Second) {
+				if a.Closed == nil || a.Acknowledged == nil {
+					t.Errorf("once acknowledged: %+v", a)
+				}
 			}
 		})
 	}
 }
 
-func TestABacklogHasOneAlarmForEachFlood(t *testing.T) {
+func TestABacklogsAlarmHasEachFloodInItsHistory(t *testing.T) {
 	s := calmUntil(t, `
 values: {floods: [{subregions: 1, at: 30s, for: 40s, share: 0.7}, {subregions: 1, at: 6m, share: 0.7}]}`+controlsOut("what: kill, at: 20s, for: 10m"))
 	alarms := s.alarmsAt(11*time.Minute+30*time.Second, api.Danger)
-	slices.SortFunc(alarms, func(a, b api.Alarm) int { return int(a.Peak.Time - b.Peak.Time) })
-	if len(alarms) != 2 || !alarms[0].Late || !alarms[1].Late || s.into(alarms[1].During.From).Truncate(time.Minute) != 6*time.Minute {
+	calm := slices.IndexFunc(alarms[0].History, func(stage api.Stage) bool { return stage.Level == "" })
+	if len(alarms) != 1 || !alarms[0].Late || s.into(alarms[0].During.From) > 70*time.Second || s.into(alarms[0].History[calm+1].At).Truncate(time.Minute) != 6*time.Minute {
 		t.Fatalf("%+v", alarms)
 	}
 	for _, a := range alarms {
@@ -60,7 +68,7 @@ values: {floods: [{subregions: 1, at: 30s, for: 40s, share: 0.7}, {subregions: 1
 	// The second flood is still there.
 	alarms = slices.DeleteFunc(s.alarmsAt(12*time.Minute, api.Danger), func(a api.Alarm) bool { return a.Closed != nil })
 	if len(alarms) != 1 || alarms[0].Level != api.LevelAction || alarms[0].Acknowledged == nil {
-		t.Errorf("once both are acknowledged: %+v", alarms)
+		t.Errorf("once it is acknowledged: %+v", alarms)
 	}
 }
 

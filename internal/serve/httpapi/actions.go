@@ -274,10 +274,13 @@ func actOnAlarm(what string) func(*Server, *call) error {
 			return problem(http.StatusNotFound, "there is no alarm %q: /v1/alarms and `levee alarms` list them", id)
 		}
 		var covered *api.Alarm
-		if members = members.AsFirstTried(action); note.Shown != nil {
+		members = members.AsFirstTried(action)
+		question := keeper.About(s.Plan, members, action.At)
+		if note.Shown != nil {
 			members, err = asShown(members, what, *note.Shown)
 		} else if len(members) > 0 {
 			covered, err = asItIs(members, what)
+			members = members.Unsettled()
 		}
 		if err != nil {
 			return err
@@ -290,7 +293,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 				return err
 			}
 		}
-		s.keep(&action, s.shardsWithin(0, recordedIn(members)), keeper.About(s.Plan, members, action.At), nil)
+		s.keep(&action, s.shardsWithin(0, recordedIn(members)), question, nil)
 		outcome, err := recordEach(members, func(e alarm.Episode) (recorded, error) {
 			return shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.peers.patience+confirmPatience, alarmAction{e.ToAnswer(), action, c.by})
 		})

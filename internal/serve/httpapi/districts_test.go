@@ -82,7 +82,7 @@ func deskAttempts(w *world) map[string]struct {
 		inside  map[string]attempt
 	}
 	onAlarm := func(verb string) sorts {
-		a := attempt{"/v1/alarms/" + cheatAlarm + "/" + verb, "{}"}
+		a := attempt{"/v1/alarms/" + strings.Replace(cheatAlarm, "-0-", "-3-", 1) + "/" + verb, "{}"} // its block begins with Mid
 		return sorts{[]attempt{a}, map[string]attempt{"Mid": a}}
 	}
 	onSensor := func(verb string) sorts {

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/alarm/webhook"
 )
 
@@ -144,11 +143,8 @@ func (c shardCollector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(droppedDesc, prometheus.CounterValue, float64(n.Dropped), subregion)
 	}
 	open := map[api.AlarmKind]float64{}
-	for _, l := range c.s.alarmIndex().Open() {
-		own := slices.DeleteFunc(slices.Clone(l.Incident), func(e alarm.Episode) bool { return !c.s.Plan.Owned(c.s.Index).Contains(e.Subregion) })
-		for _, a := range alarm.Group(own) {
-			open[a.Kind] += truth[a.Closed == nil]
-		}
+	for _, l := range node.Alarms().Open() {
+		open[l.Alarm().Kind]++
 	}
 	for _, kind := range api.AlarmKinds {
 		gauge(alarmsDesc, open[kind], string(kind))

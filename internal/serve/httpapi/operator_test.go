@@ -11,7 +11,8 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-const cheatAlarm = "misbehaviour-3-1"
+// cheatAlarm is about storage 3, in a world of one or two shards. It opens 30 s after the start.
+const cheatAlarm = "misbehaviour-0-1799056830"
 
 func TestAnAcknowledgementThroughOneControlReachesAll(t *testing.T) {
 	t.Parallel()

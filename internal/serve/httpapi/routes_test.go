@@ -177,7 +177,7 @@ func FuzzRequest(f *testing.F) {
 	window := `"From":1799056800000000000,"To":1799056900000000000,"Watermark":1799056900000000000`
 	for i := range all {
 		f.Add(uint8(i), "45", alarming(0, 7).Values().Encode(), `{"Subregions":[0,1],`+window+`}`)
-		f.Add(uint8(i), "misbehaviour-3-1", "", `{"Sensor":16777215,"Period":-1}`)
+		f.Add(uint8(i), cheatAlarm, "", `{"Sensor":16777215,"Period":-1}`)
 		f.Add(uint8(i), "-1", "subregions=0-65535", `[-1,99]`)
 	}
 	w := newWorld(f, settled)

@@ -159,11 +159,13 @@ func TestAWithdrawnClearReopensTheAlarmAtTheWebhookAndHidesNoLaterOne(t *testing
 	if _, reply := w.request(http.MethodPost, "/v1/tokens/add", operatorToken, `{"name": "night", "role": "operator"}`); json.Unmarshal([]byte(reply), &night) != nil {
 		t.Fatal(reply)
 	}
-	const id = "node-down-0-1"
 	// The token is revoked now, in a part of the network whose word comes only later.
 	revoked := api.Action{At: w.now().Stamp(), What: api.VerbRevokeToken, Subject: "token night", By: "operator"}
 	w.dead[0].Store(true)
-	w.eventually("the receiver hears of the dead node", func() bool { return receiver.about(id).Event == api.Opened && w.now().Stamp() > revoked.At+7000 })
+	w.eventually("the receiver hears of the dead node", func() bool {
+		return receiver.of(api.NodeDown, 0).Event == api.Opened && w.now().Stamp() > revoked.At+7000
+	})
+	id := receiver.of(api.NodeDown, 0).Alarm.ID
 	if resp, reply := w.request(http.MethodPost, "/v1/alarms/"+id+"/clear", night.Secret, `{}`); resp.StatusCode != http.StatusOK {
 		t.Fatal(reply)
 	}
@@ -173,5 +175,5 @@ func TestAWithdrawnClearReopensTheAlarmAtTheWebhookAndHidesNoLaterOne(t *testing
 	}
 	w.eventually("it hears that the alarm is open", func() bool { n := receiver.about(id); return n.Event == api.Opened && n.Alarm.Closed == nil })
 	w.dead[3].Store(true)
-	w.eventually("it hears of the next alarm", func() bool { return receiver.about("node-down-3-1").Event != "" })
+	w.eventually("it hears of the next alarm", func() bool { return receiver.of(api.NodeDown, 3).Event != "" })
 }

@@ -35,13 +35,20 @@ func TestAnAlarmIsTheSameWhicheverOfItsSubregionsIsAskedAbout(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
 	must(w.client(0).ApplyRules(t.Context(), []api.Rule{above(api.LevelWarning, ""), above(api.LevelAction, "0")}, api.Note{}))
-	w.awaitDanger("it covers the levee", func(a api.Alarm) bool { return len(a.Affected) == subregions && a.Level == api.LevelAction })
+	covers := func(list *api.Alarms, s int) api.Alarm {
+		for _, a := range list.Alarms {
+			if a.Kind == api.Danger && slices.Contains(a.Affected, s) {
+				return a
+			}
+		}
+		return api.Alarm{}
+	}
+	lastOfShard := w.plan.ShardSize - 1
 	for _, control := range []int{0, 2} {
 		c := w.client(control)
-		w.eventually("the last subregion's list has all of it", func() bool {
-			return slices.ContainsFunc(must(c.Alarms(t.Context(), subregions-1)).Alarms, func(a api.Alarm) bool {
-				return a.Level == api.LevelAction && len(a.Affected) == subregions
-			})
+		w.eventually("the list of a shard's last subregion has all of its alarm, and the next shard has its own", func() bool {
+			west, east := covers(must(c.Alarms(t.Context(), lastOfShard)), lastOfShard), covers(must(c.Alarms(t.Context(), subregions-1)), subregions-1)
+			return west.Level == api.LevelAction && len(west.Affected) == w.plan.ShardSize && east.Level == api.LevelWarning && len(east.Affected) == subregions-w.plan.ShardSize
 		})
 	}
 }

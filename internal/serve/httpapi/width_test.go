@@ -183,30 +183,21 @@ func TestLocalWorkCostsTheSameAtAnyWidth(t *testing.T) {
 	}
 }
 
-func TestAnAlarmThatReachesFarIsListedWhileItsFarShardHangs(t *testing.T) {
+func TestAnAlarmNeedsNoOtherShardThoughANodeFailedThereAtTheSameTime(t *testing.T) {
 	t.Parallel()
 	w := newWide(t, 7)
 	here, far := w.middleOf(0), w.middleOf(3)
-	shown := w.nodesDown(here, far)
-	acknowledged := func() bool {
-		list := must(w.client(w.at).Alarms(t.Context(), here))
-		i := slices.IndexFunc(list.Alarms, func(a api.Alarm) bool { return a.ID == shown.ID })
-		if i < 0 || len(list.Alarms[i].Subregions) != 2 {
-			t.Fatalf("the list is %+v", list)
-		}
-		return list.Alarms[i].Acknowledged != nil
+	w.dead[far].Store(true)
+	shown := w.nodesDown(here)
+	must(w.client(2).Acknowledge(t.Context(), shown, api.Note{})) // the process that takes it has not heard of it
+	acknowledged := func(s int) bool {
+		return slices.ContainsFunc(must(w.client(w.at).Alarms(t.Context(), s)).Alarms, func(a api.Alarm) bool { return a.Acknowledged != nil })
 	}
-	// The process that takes it has heard of neither part.
-	must(w.client(2).Acknowledge(t.Context(), shown, api.Note{}))
+	if acknowledged(far) {
+		t.Error("the far node's alarm is acknowledged too")
+	}
 	w.hangFrom(2)
-	if acknowledged() {
-		t.Error("it cannot know that the far part is acknowledged")
-	}
-	w.hangFrom(0)
-	w.servers[w.at].lists.farPatience = time.Hour
-	if !acknowledged() {
-		t.Error("it has not asked the far shard")
-	}
+	w.eventually("it is acknowledged", func() bool { return acknowledged(here) })
 }
 
 func TestANewDiskWaitsOnlyForItsOwnShard(t *testing.T) {

@@ -3,7 +3,6 @@ package audit
 import (
 	"slices"
 
-	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/shard/office"
@@ -52,8 +51,7 @@ func (a *Auditor) AccuseOfFork(sub *view.Subregion) {
 	}
 	a.states.Of(sub).fork = fork{}
 	who := sub.Primary().Addr().Name()
-	cleared := func(e alarm.Episode) bool { return !e.Open() && e.Closed >= f.deed && slices.Contains(e.Proven, who) }
-	if slices.ContainsFunc(sub.Alarms.Episodes(), cleared) {
+	if sub.Alarms.ClearedSince(who, f.deed) {
 		return
 	}
 	if event := a.accusation(sub, min(f.since, a.clock.Now()), "signed two different versions of its log"); event != nil {

@@ -235,7 +235,15 @@ func TestASecondBoilAsksThoughARenamedRuleHoldsTheAlarmOpen(t *testing.T) {
 	e.sight, e.primary.down = sights["its sensors drowned"], false
 	e.pass(10)
 	before := e.dangerAsks()
-	if e.flows(3, kPa{21: 0, 23: 0, 25: 100, 27: 100}); e.dangerAsks() != before+1 {
+	for range 3 {
+		reports := e.nextReports(kPa{21: 0, 23: 0, 25: 100, 27: 100})
+		for _, rep := range reports {
+			rep.X = 200
+		}
+		e.log(reports...)
+		e.watchDanger(e.sub.view)
+	}
+	if e.dangerAsks() != before+1 {
 		t.Errorf("it asks %d times", e.dangerAsks()-before)
 	}
 }
@@ -263,7 +271,7 @@ func TestARuleThatWasTakenAwaySaysSoAndStaysClosedOnceCleared(t *testing.T) {
 	before := e.dangerAsks()
 	e.pass(int(2 * roster.DefaultRemind / e.Plan.Period))
 	open := e.sub.alarms.Latest(api.Danger)
-	if a := (alarm.Incident{*open}).Alarm(); e.level() != 2 || e.dangerAsks() != before || !slices.Equal(a.Rules, []string{"a"}) || !strings.Contains(a.Reason, "taken away") {
+	if a := (alarm.Incident{*open}).Alarm(); e.level() != 2 || e.dangerAsks() != before || !slices.Equal(a.Rules, []string{"a"}) || !strings.Contains(a.Detail, "taken away") {
 		t.Fatalf("after %d more asks: %+v", e.dangerAsks()-before, a)
 	}
 	e.sub.alarms.Add(*open.Answer(e.now(), alarm.Clear, api.Action{}))

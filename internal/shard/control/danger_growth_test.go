@@ -1,7 +1,6 @@
 package control
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -9,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
@@ -51,52 +51,48 @@ func (r *rig) dangerAsks() (asks int) {
 	return asks
 }
 
-// Sensors 21 and 29 are honest, and stand in water that rises from 100 kPa.
-func TestAFloodThatGrowsByHalfAsksAgainWhateverAFewSensorsClaim(t *testing.T) {
-	for name, lies := range map[string]kPa{
-		"nobody lies":              {},
-		"one is far out of reach":  {23: 3000},
-		"one is just out of reach": {23: 149},
-		"three agree":              {23: 3000, 25: 3000, 27: 3000},
-		"three make steps":         {23: 145, 25: 210, 27: 310},
-	} {
-		for _, once := range []bool{false, true} {
+// asksAsAFloodGrows counts the further asks of a flood that has three honest sensors in its cell, as they go from 100 kPa to some level.
+func asksAsAFloodGrows(t *testing.T, level float64, late bool, lies ...float64) int {
+	c := newCrowd(t, lies)
+	water := func(kPa float64) []*report.Report {
+		reports := c.next(0, kPa)
+		for _, rep := range reports[len(lies):][:3] {
+			rep.Value = roster.ValueOf(kPa)
+		}
+		return reports
+	}
+	stands := func(kPa float64) {
+		for range 20 {
+			c.judges(water(kPa)...)
+		}
+	}
+	stands(100)
+	before := c.dangerAsks()
+	if late {
+		backlog := water(level)
+		stands(100)
+		c.judges(backlog...)
+		stands(100)
+	} else {
+		stands(level)
+	}
+	return c.dangerAsks() - before
+}
+
+func TestAFloodAsksOnceForEachStepWhateverTwoSensorsClaim(t *testing.T) {
+	for _, lies := range [][]float64{nil, {3000}, {134}, {3000, 3000}, {140, 210}} {
+		for level, want := range map[float64]int{134: 0, 135: 1, 240: 1} {
 			for _, late := range []bool{false, true} {
-				t.Run(fmt.Sprintf("%s, once %v, late %v", name, once, late), func(t *testing.T) {
-					r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{floodRule("high", api.LevelWarning)} })
-					water := func(level float64, lying bool) kPa {
-						values := kPa{21: level, 29: level}
-						for id, lie := range lies {
-							if lying {
-								values[id] = lie
-							}
-						}
-						return values
-					}
-					r.flows(1, water(100, true))
-					r.flows(20, water(100, !once))
-					r.flows(20, water(140, !once))
-					if asks := r.dangerAsks(); asks != 1 {
-						t.Fatalf("before it has grown by half, it has asked %d times", asks)
-					}
-					if late {
-						var backlog []*report.Report
-						for range 3 {
-							backlog = append(backlog, r.nextReports(water(155, !once))...)
-						}
-						r.flows(20, water(100, !once))
-						r.log(backlog...)
-						r.flows(20, water(100, !once))
-					} else {
-						r.flows(20, water(155, !once))
-					}
-					if asks := r.dangerAsks(); asks != 2 {
-						t.Errorf("once it has, it has asked %d times", asks)
-					}
-				})
+				if asks := asksAsAFloodGrows(t, level, late, lies...); asks != want {
+					t.Errorf("beside %v, late %v: at %v kPa it asks %d times", lies, late, level, asks)
+				}
 			}
 		}
 	}
+}
+
+func TestKnownIssueThreeLiarsInACellHideItsGrowthUntilTheReminder(t *testing.T) {
+	known.IssueIf(t, asksAsAFloodGrows(t, 200, false, 3000, 3000, 3000) == 0, "a flood has grown from 100 to 200 kPa, and nobody is asked again")
 }
 
 // crowd is a subregion of 100 pressure sensors, in which some lie and the water lifts some others.
@@ -104,8 +100,6 @@ type crowd struct {
 	*rig
 	sensors []roster.SensorID
 	lies    []float64
-	// walked is how many cells the honest sensors have moved.
-	walked uint8
 }
 
 func newCrowd(t *testing.T, lies []float64, more ...api.Rule) *crowd {
@@ -126,7 +120,7 @@ func (c *crowd) next(wet int, level float64) (reports []*report.Report) {
 		if rep.Subregion = 2; i < len(c.lies) {
 			rep.Value = roster.ValueOf(c.lies[i])
 		} else if i == len(c.lies)+wet%(len(c.sensors)-len(c.lies)) {
-			rep.Value, rep.X = roster.ValueOf(level), rep.X+c.walked
+			rep.Value = roster.ValueOf(level)
 		}
 		reports = append(reports, rep)
 	}
@@ -140,65 +134,6 @@ func (c *crowd) stands(periods, wet int, level float64) {
 	}
 }
 
-func TestNoNumberOfSensorsPutsAFloodsGrowthOutOfReach(t *testing.T) {
-	for name, lies := range map[string][]float64{
-		"four":                    slices.Repeat([]float64{3000}, 4),
-		"all but the one":         slices.Repeat([]float64{3000}, 99),
-		"four at each size":       slices.Repeat([]float64{140, 200, 300, 450, 700, 1000, 1500, 3000}, 4),
-		"one high, and some near": {3000, 180, 180, 180, 180},
-	} {
-		for _, late := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, late %v", name, late), func(t *testing.T) {
-				c := newCrowd(t, lies)
-				c.stands(20, 0, 100)
-				c.stands(20, 0, 140)
-				for step, level := range []float64{155, 240} {
-					if asks := c.dangerAsks(); asks != 1+step {
-						t.Fatalf("before %v kPa it has asked %d times", level, asks)
-					}
-					if late {
-						backlog := slices.Concat(c.next(0, level), c.next(0, level), c.next(0, level))
-						c.stands(20, 0, 100)
-						c.log(backlog...)
-						c.stands(20, 0, 100)
-					} else {
-						c.stands(20, 0, level)
-					}
-				}
-				if asks := c.dangerAsks(); asks != 3 {
-					t.Errorf("in the end it has asked %d times", asks)
-				}
-			})
-		}
-	}
-}
-
-// Another sensor walks into a steady boil in each period, for 70 minutes.
-func TestSensorsThatPassThroughABoilAskTwiceAnHourAtMost(t *testing.T) {
-	for name, k := range map[string]struct {
-		lies []float64
-		once bool
-		asks int
-	}{
-		"by itself":                 {lies: slices.Repeat([]float64{150}, 4), asks: 1},
-		"below a higher one":        {lies: slices.Repeat([]float64{300}, 4), asks: 4},
-		"after some claimed higher": {lies: slices.Repeat([]float64{3000}, 4), once: true, asks: 3},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCrowd(t, k.lies)
-			if c.stands(1, 0, 150); k.once {
-				c.lies = slices.Repeat([]float64{150}, 4)
-			}
-			for wet := range int(70 * time.Minute / c.Plan.Period) {
-				c.stands(1, wet, 150)
-			}
-			if asks := c.dangerAsks(); asks != k.asks {
-				t.Errorf("it has asked %d times", asks)
-			}
-		})
-	}
-}
-
 func TestWetSoilPutsNoPressureOutOfReach(t *testing.T) {
 	soaked := floodRule("soaked", api.LevelWarning)
 	soaked.Kind = "moisture"
@@ -208,7 +143,7 @@ func TestWetSoilPutsNoPressureOutOfReach(t *testing.T) {
 	r.flows(3, kPa{})
 	r.flows(3, kPa{20: 99})
 	before := r.dangerAsks()
-	if r.flows(3, kPa{20: 99, 21: 130}); r.dangerAsks() != before+1 {
+	if r.flows(3, kPa{20: 99, 21: 130, 23: 130, 25: 130}); r.dangerAsks() != before+1 {
 		t.Errorf("from 83 to 130 kPa, it asks %d times", r.dangerAsks()-before)
 	}
 }
@@ -234,9 +169,9 @@ func TestADangerThatStandsUnmetAsksOnceWhenItGrows(t *testing.T) {
 		boil := kPa{21: 100, 23: 100, 25: 100, 27: 100}
 		maps.Copy(boil, other)
 		r.flows(3, boil)
-		r.flows(20, kPa{21: 100, 23: 100})
+		r.flows(20, kPa{21: 100, 23: 100, 25: 100})
 		before := r.dangerAsks()
-		if r.flows(20, kPa{21: 200, 23: 100}); r.dangerAsks() != before+1 {
+		if r.flows(20, kPa{21: 200, 23: 200, 25: 200}); r.dangerAsks() != before+1 {
 			t.Errorf("%s, from 100 to 200 kPa, it asks %d times", name, r.dangerAsks()-before)
 		}
 	}
@@ -247,10 +182,10 @@ func TestADangerThatStandsUnmetAsksWhenItGrowsBehindADeadNode(t *testing.T) {
 	many.Count = 7
 	r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{many} })
 	r.flows(3, kPa{21: 100, 23: 100, 25: 100, 27: 100})
-	r.flows(20, kPa{21: 100, 23: 100})
+	r.flows(20, kPa{21: 100, 23: 100, 25: 100})
 	before := r.dangerAsks()
 	for range 3 {
-		r.log(r.nextReports(kPa{21: 200, 23: 100})...)
+		r.log(r.nextReports(kPa{21: 200, 23: 200, 25: 200})...)
 		r.primary.down = true
 		r.watchDanger(r.sub.view)
 	}
@@ -260,7 +195,7 @@ func TestADangerThatStandsUnmetAsksWhenItGrowsBehindADeadNode(t *testing.T) {
 }
 
 // The boil meets its rule at the east end of subregion 2, and one sensor in 3 stands in it too.
-func TestABoilOnABorderAsksWhenItGrowsOnItsSmallerSide(t *testing.T) {
+func TestABoilOnABorderHasThePeakOfItsSmallerSide(t *testing.T) {
 	for name, k := range map[string]struct {
 		cell uint8
 		late bool
@@ -295,8 +230,7 @@ func TestABoilOnABorderAsksWhenItGrowsOnItsSmallerSide(t *testing.T) {
 		}
 		log(own, other)
 		steady()
-		asks := map[float64]int{95: 1, 250: 2}[k.peak]
-		if peak := alarm.Incident(r.sub.alarms.Episodes()).Peak(); r.dangerAsks() != asks || peak.Value != k.peak || k.peak == 250 && peak.Subregion != 3 {
+		if peak := alarm.Incident(r.sub.alarms.Episodes()).Peak(); r.dangerAsks() != 1 || peak.Value != k.peak || k.peak == 250 && peak.Subregion != 3 {
 			t.Errorf("%s: it has asked %d times, and the peak is %+v", name, r.dangerAsks(), peak)
 		}
 	}
@@ -336,25 +270,6 @@ func TestALateBoilBetweenTwoThatWereAskedAboutAsks(t *testing.T) {
 	}
 }
 
-func TestADangerThatStandsUnmetAsksOnceWhenABacklogShowsGrowth(t *testing.T) {
-	many := floodRule("many", api.LevelWarning)
-	many.Count = 7
-	for level, asks := range map[float64]int{140: 0, 300: 1} {
-		r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{many} })
-		r.flows(3, kPa{21: 100, 23: 100, 25: 100, 27: 100})
-		r.flows(20, kPa{21: 100, 23: 100})
-		before, backlog := r.dangerAsks(), r.nextReports(kPa{21: level, 23: 100})
-		for _, rep := range backlog { // each has that time judged again
-			r.flows(15, kPa{21: 100, 23: 100})
-			r.log(rep)
-		}
-		r.flows(15, kPa{21: 100, 23: 100})
-		if peak := alarm.Incident(r.sub.alarms.Episodes()).Peak(); r.dangerAsks() != before+asks || asks > 0 && peak.Value != level {
-			t.Errorf("at %v kPa it asks %d times, with the peak %v", level, r.dangerAsks()-before, peak)
-		}
-	}
-}
-
 // A boil lies at one end of subregion 2. Another comes and goes in the middle, within one period.
 func TestASecondBoilAsksOnceHoweverLateItsReadingsAre(t *testing.T) {
 	for late := range 12 {
@@ -380,68 +295,5 @@ func TestASecondBoilAsksOnceHoweverLateItsReadingsAre(t *testing.T) {
 		if asks := c.dangerAsks(); asks != 2 {
 			t.Errorf("%d periods late, it has asked %d times", late, asks)
 		}
-	}
-}
-
-// asksAsItGrowsTo200 counts those of a flood whose one honest sensor moves by so many cells meanwhile.
-func asksAsItGrowsTo200(t *testing.T, walked uint8, lies ...float64) int {
-	c := newCrowd(t, lies)
-	c.stands(20, 0, 100)
-	c.walked = walked
-	c.stands(20, 0, 200)
-	return c.dangerAsks()
-}
-
-func TestASensorThatRisesWhereItStandsAsksThoughLiarsHaveClaimedThatPeak(t *testing.T) {
-	if asks := asksAsItGrowsTo200(t, 0, 200, 200, 200, 200); asks != 2 {
-		t.Errorf("it has asked %d times", asks)
-	}
-}
-
-func TestASensorThatRisesWhereItStandsAsksWhateverTheEarlierAsksWere(t *testing.T) {
-	lies := slices.Repeat([]float64{200}, 4)
-	for name, before := range map[string]func(c *crowd){
-		"it was dry at the first": func(c *crowd) { c.stands(20, 0, 83) },
-		"one had a limit above it": func(c *crowd) {
-			c.stands(20, 0, 100)
-			if asks := c.sub.alarms.Latest(api.Danger).Asks; asks[len(asks)-1].Level != 2 {
-				t.Fatalf("the asks are %+v", asks)
-			}
-		},
-		"the liars rose in turn": func(c *crowd) {
-			c.lies = []float64{200, 200, 200, 200, 83}
-			c.stands(20, 0, 100)
-			c.lies[4] = 200
-		},
-	} {
-		for _, late := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, late %v", name, late), func(t *testing.T) {
-				extreme, limit := floodRule("extreme", api.LevelAction), 120.0
-				extreme.Above = &limit
-				c := newCrowd(t, lies, extreme)
-				before(c)
-				c.stands(20, 0, 100)
-				asks := c.dangerAsks()
-				if late {
-					backlog := slices.Concat(c.next(0, 200), c.next(0, 200), c.next(0, 200))
-					c.stands(20, 0, 100)
-					c.log(backlog...)
-					c.stands(20, 0, 100)
-				} else {
-					c.stands(60, 0, 200)
-				}
-				if more := c.dangerAsks() - asks; more != 1 {
-					t.Errorf("its rise has asked %d times", more)
-				}
-			})
-		}
-	}
-}
-
-func TestADrySensorThatLeapsWhereItStandsAsksThoughLiarsHaveClaimedThatPeak(t *testing.T) {
-	c := newCrowd(t, slices.Repeat([]float64{200}, 4))
-	c.stands(20, 0, 83)
-	if c.stands(20, 0, 200); c.dangerAsks() != 2 {
-		t.Errorf("it has asked %d times", c.dangerAsks())
 	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,8 +16,11 @@ func TestADangerThatStandsRemindsAndSaysSo(t *testing.T) {
 		r := newRig(t, func(c *roster.Config) {
 			c.Reach, c.Remind, c.Danger = 0, remind, []api.Rule{floodRule("high", api.LevelWarning)}
 		})
-		r.flows(int(65*time.Minute/r.Plan.Period), kPa{21: 100})
-		if a := alarm.Group(r.sub.alarms.Episodes())[0]; r.dangerAsks() != asks || strings.Contains(a.Reason, "reminder") != (asks > 1) || a.Why == "" {
+		for r.now().Sub(r.Plan.Start) < 75*time.Minute { // the flood begins after ten
+			r.flows(1, kPa{21: 100})
+			r.watcher.WatchOpen(r.sub.index)
+		}
+		if a := alarm.Group(r.sub.alarms.Episodes())[0]; r.dangerAsks() != asks || strings.Contains(a.Why, "reminder") != (asks > 1) || a.Why == "" {
 			t.Errorf("every %v, it asks %d times: %+v", remind, r.dangerAsks(), a)
 		}
 	}
@@ -31,16 +35,17 @@ func TestTheSubregionsOfOneFloodRemindTogether(t *testing.T) {
 		for range 2 {
 			for _, sub := range r.layout.ownedSubregions() {
 				r.watchDanger(sub.view)
+				r.watcher.WatchOpen(sub.index)
 			}
 		}
 	}
 	var asked []time.Duration
-	for _, n := range alarm.Incidents(r.Episodes())[0].Notices("") {
-		if n.Event == api.Grew {
-			asked = append(asked, roster.TimeOf(n.Alarm.Raised.UTC()).Sub(began).Round(time.Minute))
+	for _, e := range r.Episodes() {
+		for _, ask := range e.Asks[1:] {
+			asked = append(asked, ask.At.Sub(r.Plan.Start).Round(time.Minute))
 		}
 	}
-	if len(asked) > 4 || len(asked) < 3 || asked[0] != 30*time.Minute {
+	if slices.Sort(asked); !slices.Equal(slices.Compact(asked), []time.Duration{30 * time.Minute, 60 * time.Minute, 90 * time.Minute}) {
 		t.Errorf("it reminds after %v", asked)
 	}
 }

@@ -56,7 +56,7 @@ func TestADangerEndsOnlyWhenItsPlaceIsSeenToBeCalm(t *testing.T) {
 			t.Fatalf("%s: the episodes are %+v", name, all)
 		}
 		a := alarm.Incident(all).Alarm()
-		if all[0].Open() != (tc.says != "") || !strings.Contains(a.Reason, tc.says) || a.KM.To > 1.1 {
+		if all[0].Open() != (tc.says != "") || !strings.Contains(a.Reason+a.Detail, tc.says) || a.KM.To > 1.1 {
 			t.Errorf("%s: closed at %v, at km %v: %s", name, a.Closed, a.KM, a.Reason)
 		}
 	}

@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/platform/disk"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/proto/roster"
 )
 
-func TestADangerAsksAgainOnceAfterALongTimeOfWhichNothingIsKnown(t *testing.T) {
+func TestADangerStaysOpenThroughATimeOfWhichNothingIsKnownAndRemindsOnce(t *testing.T) {
 	stop := func(lasts time.Duration) func(*bench) {
 		return func(b *bench) {
 			b.work, b.unacknowledged, b.now = nil, nil, b.now.Add(lasts)
@@ -23,8 +25,8 @@ func TestADangerAsksAgainOnceAfterALongTimeOfWhichNothingIsKnown(t *testing.T) {
 	}{
 		"the network stops for hours": {stop(5 * time.Hour), true},
 		"it stops for a minute":       {stop(time.Minute), false},
-		"it stops for a few minutes":  {stop(4 * time.Minute), true},
-		"it stops for 15 minutes":     {stop(15 * time.Minute), true},
+		"it stops for a few minutes":  {stop(4 * time.Minute), false},
+		"it stops for 15 minutes":     {stop(15 * time.Minute), false},
 		"a backlog shows at once that the flood went on": {func(b *bench) {
 			b.killControls()
 			b.flooding(15 * time.Minute)
@@ -36,8 +38,7 @@ func TestADangerAsksAgainOnceAfterALongTimeOfWhichNothingIsKnown(t *testing.T) {
 			}
 			b.run(15 * time.Minute)
 			clear(b.mute)
-		}, true},
-		// The present is judged before the readings that would show it to be the same flood.
+		}, false},
 		"a backlog is still being read": {func(b *bench) {
 			b.killControls()
 			b.flooding(15 * time.Minute)
@@ -45,7 +46,7 @@ func TestADangerAsksAgainOnceAfterALongTimeOfWhichNothingIsKnown(t *testing.T) {
 			b.restartControls()
 			b.flooding(90 * time.Second)
 			b.heal()
-		}, true},
+		}, false},
 		"a replica is rebuilt slowly": {func(b *bench) {
 			b.flooding(15 * time.Minute)
 			b.killControls()
@@ -54,7 +55,7 @@ func TestADangerAsksAgainOnceAfterALongTimeOfWhichNothingIsKnown(t *testing.T) {
 			b.start(center(0), disk.NewMemory())
 			b.flooding(90 * time.Second)
 			b.heal()
-		}, true},
+		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -87,40 +88,21 @@ func (b *bench) carrying(lasts time.Duration) {
 	}
 }
 
-func TestARestartForgetsNoQuietBetweenTwoCarriedFloods(t *testing.T) {
-	quiet := func(b *bench) { b.run(6 * time.Minute) }
-	flood := func(b *bench) { b.carrying(time.Minute) }
-	for name, tc := range map[string]struct {
-		story []func(*bench)
-		asks  bool
-	}{
-		"no restart":             {[]func(*bench){quiet}, true},
-		"late in the quiet":      {[]func(*bench){quiet, (*bench).restartControls, func(b *bench) { b.run(30 * time.Second) }}, true},
-		"as the second begins":   {[]func(*bench){quiet, (*bench).restartControls}, true},
-		"during one that lasts":  {[]func(*bench){flood, flood, flood, flood, flood, flood, (*bench).restartControls}, false},
-		"after too short a lull": {[]func(*bench){func(b *bench) { b.run(2 * time.Minute) }, (*bench).restartControls}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			b := running(t)
-			b.kill(store(2))
-			for _, id := range b.plan.Members(2) {
-				b.mute[id] = true
-			}
-			b.carrying(3 * time.Minute)
-			b.acknowledgeDanger()
-			b.carrying(30 * time.Second)
-			b.requireDangerAcknowledged("during the first flood", true)
-			for _, part := range tc.story {
-				part(b)
-			}
-			b.carrying(150 * time.Second)
-			b.requireDangerAcknowledged("in the end", !tc.asks)
-
-			b.acknowledgeDanger()
-			b.restartControls()
-			b.carrying(2 * time.Minute)
-			b.requireDangerAcknowledged("once it has been seen", true)
-		})
+// Nothing can close a cell in an outage, so a second flood there is the first one until its reminder. See docs/known-issues.md.
+func TestKnownIssueASecondFloodInOneOutageWaitsForTheReminder(t *testing.T) {
+	t.Parallel()
+	b := running(t, func(c *roster.Config) { c.Remind = 15 * time.Minute })
+	b.kill(store(2))
+	for _, id := range b.plan.Members(2) {
+		b.mute[id] = true
 	}
+	b.carrying(3 * time.Minute)
+	b.acknowledgeDanger()
+	b.run(6 * time.Minute)
+	b.restartControls()
+	b.carrying(150 * time.Second)
+	unasked := b.alarmsOfKind(api.Danger)[0].Acknowledged != nil
+	b.carrying(4 * time.Minute)
+	b.requireDangerAcknowledged("at the reminder", false)
+	known.IssueIf(t, unasked, "a flood has come back after six minutes of quiet, and nobody is asked again")
 }

@@ -155,27 +155,6 @@ func TestAStandingDangerFollowsTheOperatorsRules(t *testing.T) {
 	}
 }
 
-func TestANewDangerSaysHowFarTheFloodReaches(t *testing.T) {
-	for name, tc := range map[string]struct {
-		high    []roster.SensorID
-		alarmed bool
-		want    roster.Span
-	}{
-		"alone":                   {[]roster.SensorID{21}, false, roster.Span{First: 2, Last: 2}},
-		"across a calm subregion": {[]roster.SensorID{11, 21, 41}, false, roster.Span{First: 1, Last: 4}},
-		"as far as an alarm":      {[]roster.SensorID{11, 21, 41}, true, roster.Span{First: 1, Last: 2}},
-	} {
-		r := newFloodRig(t)
-		r.water(tc.high...)
-		if tc.alarmed {
-			r.watchDanger(r.layout.subregion(4).view)
-		}
-		if e := r.look(); e == nil || e.Measure.Stirring != tc.want {
-			t.Errorf("%s: %+v", name, e)
-		}
-	}
-}
-
 func TestADangerIsRestatedForANewPeakOrByItsGravestRule(t *testing.T) {
 	r := newFloodRig(t)
 	r.water(21)
@@ -262,37 +241,6 @@ func TestADangerRecordsHowFastTheWaterRoseAndWhatIsUnknown(t *testing.T) {
 	r.Plan.Range = 1
 	if e := r.look(); e == nil || e.Measure.Rate != nil && e.Measure.Rate.Direction == api.Rising || strings.Contains(e.Reason, "Nothing is known") {
 		t.Errorf("in a calm: %+v", e)
-	}
-}
-
-func TestASecondFloodSaysAfreshHowFarItReaches(t *testing.T) {
-	r := newFloodRig(t)
-	watch := func(high ...roster.SensorID) *alarm.Event {
-		r.water(high...)
-		e := r.look()
-		r.watchDanger(r.layout.subregion(3).view)
-		return e
-	}
-	watch(21, 31)
-	for range 10 {
-		watch()
-	}
-	if e := watch(21, 31); e == nil || e.Measure.Stirring != (roster.Span{First: 2, Last: 3}) {
-		t.Errorf("it begins with %+v", e)
-	}
-	r.water(11, 21)
-	if e := watch(11, 21); e == nil || e.Measure.Stirring != (roster.Span{First: 2, Last: 2}) {
-		t.Errorf("it goes on with %+v", e)
-	}
-}
-
-func TestAFloodDoesNotReachAcrossTwoCalmSubregions(t *testing.T) {
-	r := newFloodRig(t)
-	r.water(1, 31)
-	west := r.layout.subregion(0)
-	r.watchDanger(west.view)
-	if got := west.alarms.Latest(api.Danger).Events[0].Measure.Stirring; got != (roster.Span{}) {
-		t.Errorf("it reaches %v", got)
 	}
 }
 

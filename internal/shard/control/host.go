@@ -104,10 +104,6 @@ func (h host) LevelWithReplica(v *view.Subregion) bool {
 	})
 }
 
-func (h host) Numbering(sub *view.Subregion) (current bool, lostCount int) {
-	return h.n.comparer.current(h.own(sub)), h.n.comparer.lostCount(h.own(sub))
-}
-
 func (h host) ReadAfresh(wall roster.Time, subregions []int, done func()) {
 	h.n.beginLocked(&PendingQuery{query: query.Query{Subregions: subregions}, arrived: wall, everyHolder: true, ready: done})
 }

@@ -51,7 +51,7 @@ func TestALostSegmentBecomesGapsUntilItTurnsUp(t *testing.T) {
 	}
 	b.run(45 * time.Second)
 	b.expect(b.askAt(0, q), api.GapsExplained, 0, perSubregion/2)
-	if !slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return strings.Contains(a.Reason, "No storage node has") }) {
+	if !slices.ContainsFunc(b.alarms(0), func(a api.Alarm) bool { return strings.Contains(a.Reason+a.Detail, "No storage node has") }) {
 		t.Errorf("alarms: %+v", b.alarms(0))
 	}
 	backup := b.control(0).Begin(b.now, b.above80(2), func() {})

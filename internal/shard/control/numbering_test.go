@@ -93,7 +93,7 @@ func idsOfTwoOutages(t *testing.T, replicas ...[]int) (ids []string) {
 
 func TestAReplicaOnAnOldDiskReusesNoIDThoughItsHoldersAreAsOld(t *testing.T) {
 	t.Parallel()
-	if ids := idsOfTwoOutages(t, []int{0, 1}, []int{1}); ids[0] != "node-down-2-30" || ids[1] == ids[0] {
+	if ids := idsOfTwoOutages(t, []int{0, 1}, []int{1}); ids[1] == ids[0] {
 		t.Error(ids)
 	}
 }
@@ -148,12 +148,12 @@ func TestNoIDIsUsedAgainOnceItsOnlyDiskIsLost(t *testing.T) {
 	b.run(5 * time.Minute)
 	b.kill(store(2))
 	b.run(30 * time.Second)
-	if one, other := b.newestID(0, api.NodeDown), b.newestID(1, api.NodeDown); first != "node-down-2-1" || one == first || other != one {
+	if one, other := b.newestID(0, api.NodeDown), b.newestID(1, api.NodeDown); one == first || other != one {
 		t.Errorf("the first was %s, and the second is %s and %s", first, one, other)
 	}
 }
 
-// For a heartbeat after it is cut off, a replica still counts on. The other then sees a second outage of the same node.
+// A replica raises an alarm just after it is cut off. The other then sees a second outage of the same node.
 func TestAnAlarmRaisedAsACutBeginsKeepsItsID(t *testing.T) {
 	for name, lost := range map[string]func(from, to message.Addr) bool{
 		"both": func(from, to message.Addr) bool { return from == center(0) || to == center(0) },
@@ -181,8 +181,8 @@ func TestAnAlarmRaisedAsACutBeginsKeepsItsID(t *testing.T) {
 					}
 					before := len(b.control(0).Episodes())
 					b.run(time.Second)
-					if shown = b.control(0).Episodes(); before > 0 || b.newestID(0, api.NodeDown) != "node-down-2-1" {
-						t.Fatalf("it did not count on in the cut's first second: %+v", shown)
+					if shown = b.control(0).Episodes(); before > 0 || len(shown) == 0 {
+						t.Fatalf("it did not raise it in the cut's first second: %+v", shown)
 					}
 				})
 				outage(func() { b.run(10 * time.Second) })

@@ -287,3 +287,11 @@ func (ps *peers) announce() {
 		}
 	}
 }
+
+// heard notes a message from a peer.
+func (p *peer) heard(now steady.Time) {
+	if p.heardAt == 0 || now.Sub(p.heardAt) >= heartbeat {
+		p.backAt = now
+	}
+	p.heardAt = now
+}

@@ -51,7 +51,6 @@ func (b *bench) requireDangerAcknowledged(when string, want bool) {
 
 // The backup's flood may have ended, and the receiver have been told so, long before this one began.
 func TestADangerThatABackupHadAcknowledgedAsksAgainOnce(t *testing.T) {
-	// After ten minutes without readings any danger asks again, restored or not.
 	for _, stopped := range []time.Duration{3 * time.Minute, 10 * time.Minute} {
 		t.Run(stopped.String(), func(t *testing.T) {
 			t.Parallel()

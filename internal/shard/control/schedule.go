@@ -268,6 +268,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 	}
 	n.office.RecordPlaces(sub.view, n.agreed())
 	n.watcher.WatchDates(sub.index)
+	n.watcher.WatchOpen(sub.index)
 	if begun {
 		n.watcher.WatchStuck(sub.index)
 		n.watcher.WatchIsolation(sub.index)

@@ -68,7 +68,7 @@ func (o *Office) MayAcknowledge(e alarm.Episode, waited time.Duration) error {
 }
 
 func refuseAfterNews(e alarm.Episode, after, until roster.Time) error {
-	if slices.ContainsFunc(e.Events, func(ev *alarm.Event) bool { return ev.Step == alarm.Raise && ev.At > after && ev.At <= until }) {
+	if slices.ContainsFunc(e.Events, func(ev *alarm.Event) bool { return ev.IsNews() && ev.At > after && ev.At <= until }) {
 		return fmt.Errorf("alarm %s has had news while this action waited, so the action is dropped", e.ID())
 	}
 	return nil

@@ -25,3 +25,13 @@ func (o *Office) placeSuspects(s int, e *alarm.Event) {
 		})))
 	}
 }
+
+// blockOf returns as much of a subregion's block as the process follows. That is all of it for an owned one.
+func (o *Office) blockOf(s int) alarm.Block {
+	return alarm.Block{Block: o.plan.InForce().BlockOf(s), Log: func(s int) *alarm.Log {
+		if !o.layout.Followed.Contains(s) {
+			return alarm.NewLog(s)
+		}
+		return o.layout.Subregion(s).Alarms
+	}}
+}

@@ -32,8 +32,6 @@ type Host interface {
 	Replicas(*view.Subregion) []message.Addr
 	// LevelWithReplica reports whether one of them has on its disk just the records that this process has.
 	LevelWithReplica(*view.Subregion) bool
-	// Numbering returns the last two arguments of alarm.Log.Number.
-	Numbering(*view.Subregion) (current bool, lostCount int)
 	// Patience returns how long the slowest storage node gets to reply.
 	Patience() time.Duration
 }
@@ -171,12 +169,10 @@ func (o *Office) TakeSync(ticket uint64) {
 func (o *Office) Record(sub *view.Subregion, r Record, confirmed func()) {
 	enrols := r.Order != nil && r.Order.Verb == ledger.Enroll
 	// An operator's action keeps the time at which it was given.
-	if r.Event != nil && r.Action == nil && !r.Event.ForEarlier {
+	if r.Event != nil && r.Action == nil {
 		sub.Alarms.Order(r.Event)
-		current, lostCount := o.host.Numbering(sub)
-		sub.Alarms.Number(r.Event, current, lostCount)
+		o.blockOf(sub.Index).Place(sub.Index, r.Event)
 		r.Event.Stretches = o.plan.InForce().Stretches.Holding(sub.Index)
-		r.Event.MarksPartly = len(o.plan.InForce().Stretches) > 0
 		o.placeSuspects(sub.Index, r.Event)
 	}
 	b := sub.Office.Append(o.signer, o.clearChain(sub, r, confirmed != nil), [][]byte{codec.Encode(r)})

@@ -37,7 +37,7 @@ func (o *Office) answerWaits(subregion int, answer *alarm.Event) bool {
 
 func sameAnswer(a, b *alarm.Event) bool {
 	return a.Step == b.Step && a.Kind == b.Kind && a.Of == b.Of && a.Action.By == b.Action.By && a.Action.Comment == b.Action.Comment &&
-		slices.EqualFunc(a.Shown, b.Shown, func(x, y alarm.Ask) bool { return x.At == y.At && x.Cause == y.Cause })
+		slices.Equal(a.Shown, b.Shown)
 }
 
 // noNewsSince reports whether an episode has an action, and after it only other answers.

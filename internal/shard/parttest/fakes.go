@@ -58,7 +58,6 @@ type alone struct {
 func (alone) SendRecords(*view.Subregion, *signedlog.Batch)   {}
 func (alone) TellConfirmed(*view.Subregion, *signedlog.Batch) {}
 func (alone) Patience() time.Duration                         { return 0 }
-func (alone) Numbering(*view.Subregion) (bool, int)           { return true, 0 }
 
 func (a alone) ReadRecords(sub *view.Subregion, b *signedlog.Batch) {
 	for _, r := range office.RecordsOf(b) {

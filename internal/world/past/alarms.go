@@ -22,18 +22,11 @@ func (w *Writer) writeAlarms(ctx context.Context, progress func(share float64)) 
 	if err != nil {
 		return err
 	}
-	type series struct {
-		subregion int
-		kind      api.AlarmKind
-	}
-	counts, records := map[series]int{}, make([][]office.Record, len(w.offices))
+	records := make([][]office.Record, len(w.offices))
 	for _, in := range incidents {
 		var asked, closed roster.Time
 		for i := range in {
-			e := &in[i]
-			counts[series{e.Subregion, e.Kind}]++
-			e.Number = counts[series{e.Subregion, e.Kind}]
-			e.Events[0].Number, asked, closed = e.Number, max(asked, e.AskedAt()), max(closed, e.Closed)
+			asked, closed = max(asked, in[i].AskedAt()), max(closed, in[i].Closed)
 		}
 		at := asked.Add(min(2*time.Minute, closed.Sub(asked)/2).Truncate(time.Millisecond))
 		action := &api.Action{At: at.Stamp(), What: api.VerbAck, Subject: in[0].ID(), By: "scenario", Comment: "looking into it"}
@@ -71,17 +64,17 @@ func (p *Past) incidents(ctx context.Context) ([]alarm.Incident, error) {
 	if err != nil {
 		return nil, err
 	}
-	floods := make([][]alarm.Incident, len(p.events.Floods))
+	floods := make([][]pastEvent, len(p.events.Floods))
 	err = inParallel(ctx, len(floods), func(i int) {
-		var episodes []alarm.Episode
 		for s := range p.events.Floods[i].All {
-			episodes = append(episodes, alarm.Episodes(s, p.judgeFlood(p.events.Floods[i], s, rules.In(s)))...)
+			for _, ev := range p.judgeFlood(p.events.Floods[i], s, rules.In(s)) {
+				floods[i] = append(floods[i], pastEvent{s, ev})
+			}
 		}
-		floods[i] = alarm.Incidents(episodes)
 	})
 	all := slices.Concat(floods...)
 	for _, e := range p.events.Outages {
-		all = append(all, trouble(e, api.NodeDown))
+		all = append(all, trouble(e, api.NodeDown)...)
 	}
 	outages := p.events.Outages
 	for _, e := range p.events.Alarms {
@@ -93,10 +86,34 @@ func (p *Past) incidents(ctx context.Context) ([]alarm.Incident, error) {
 		if kind == api.NodeDown && len(outages) > 0 && outages[0].From < e.Until.Add(apart) {
 			kind = api.Disk
 		}
-		all = append(all, trouble(e, kind))
+		all = append(all, trouble(e, kind)...)
 	}
-	slices.SortStableFunc(all, func(a, b alarm.Incident) int { return cmp.Compare(a[0].Opened, b[0].Opened) })
-	return all, err
+	return p.place(all), err
+}
+
+// pastEvent is an alarm's event in one subregion.
+type pastEvent struct {
+	subregion int
+	alarm.Event
+}
+
+// place makes alarms of some events, as a control process would have that recorded them in turn.
+func (p *Past) place(events []pastEvent) []alarm.Incident {
+	slices.SortStableFunc(events, func(a, b pastEvent) int { return cmp.Compare(a.At, b.At) })
+	logs := make([]*alarm.Log, p.plan.Subregions())
+	for s := range logs {
+		logs[s] = alarm.NewLog(s)
+	}
+	// Only what is open bears on a new event, so a log is begun afresh whenever all of it has closed.
+	var episodes []alarm.Episode
+	for _, ev := range events {
+		block, log := alarm.Block{Block: p.plan.InForce().BlockAt(ev.subregion, ev.At), Log: func(s int) *alarm.Log { return logs[s] }}, logs[ev.subregion]
+		block.Place(ev.subregion, &ev.Event)
+		if log.Add(ev.Event); len(log.Open()) == 0 {
+			episodes, logs[ev.subregion] = append(episodes, log.Episodes()...), alarm.NewLog(ev.subregion)
+		}
+	}
+	return alarm.Incidents(episodes)
 }
 
 var reasons = map[api.AlarmKind]string{
@@ -105,16 +122,17 @@ var reasons = map[api.AlarmKind]string{
 	api.Disk:     "The disk of storage %d is nearly full.",
 }
 
-// trouble returns an alarm about the storage nodes of an event.
-func trouble(e scenario.PastEvent, kind api.AlarmKind) (in alarm.Incident) {
+// trouble returns the events of an alarm about the storage nodes of one.
+func trouble(e scenario.PastEvent, kind api.AlarmKind) (events []pastEvent) {
 	for s := range e.All {
 		f := alarm.Finding{Kind: kind, Reason: fmt.Sprintf(reasons[kind], s)}
 		if kind == api.NodeDown {
 			f.Level = alarm.LevelDown
 		}
-		in = append(in, alarm.Episodes(s, []alarm.Event{{At: e.From, Step: alarm.Raise, Finding: f}, {At: e.Until, Step: alarm.End, Finding: alarm.Finding{Kind: kind}}})...)
+		events = append(events, pastEvent{s, alarm.Event{At: e.From, Step: alarm.Raise, Finding: f}},
+			pastEvent{s, alarm.Event{At: e.Until, Step: alarm.End, Finding: alarm.Finding{Kind: kind}}})
 	}
-	return in
+	return events
 }
 
 // floodLooks is how often the rules are tried during a flood. To try them each second would take longer than all else.
@@ -134,10 +152,10 @@ func (p *Past) judgeFlood(flood scenario.PastEvent, s int, rules []*danger.Rule)
 				continue
 			}
 			if last = at; raise == nil {
-				raise = &alarm.Event{At: at, Step: alarm.Raise, During: window, Measure: &alarm.Measure{Rule: new(r.Threshold), Stirring: flood.Span}}
+				raise = &alarm.Event{At: at, Step: alarm.Raise, During: window, Measure: &alarm.Measure{Rule: new(r.Threshold)}}
 			}
 			if peak := r.Peak(p.plan, s, heard); at == raise.At || peak.Beats(raise.Measure.Peak) {
-				raise.Measure.Peak, raise.Finding = peak, alarm.Finding{Kind: api.Danger, Cause: r.Description(), Name: r.Name,
+				raise.Measure.Peak, raise.Finding = peak, alarm.Finding{Kind: api.Danger, Cause: r.Description(), Name: r.Name, Class: r.Class(),
 					Reason: r.Explain(s, heard), KM: r.Where(p.plan, s, heard), Extent: alarm.DangerExtent(r.Level, peak)}
 			}
 		}

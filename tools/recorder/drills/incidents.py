@@ -1,4 +1,4 @@
-"""Drills of what alarms say, and of how they join."""
+"""Drills of what alarms say, and of which places they cover."""
 
 import socket
 import urllib.parse
@@ -8,17 +8,17 @@ from drills.kit import drill, open_alarms, scenario, strike
 from recording.run import Run
 
 
-def merged(r: Run, kind: str, older: Json, younger: Json, middle: int) -> None:
-    """Expects two alarms to become one at each replica, and acknowledges that by the id which it has lost."""
+def kept_apart(r: Run, kind: str, east: Json, west: Json) -> None:
+    """Expects subregion 4 to join its own block's alarm at each replica, and an acknowledgement of that to leave the other block's asking."""
     for c in r.ports:
-        alarms = r.until(lambda: [a for a in open_alarms(r, kind, middle, c) if younger["id"] in a.get("includes", [])], 30)
-        r.expect(
-            "P53", "the older alarm keeps its id", [a["id"] for a in alarms] == [older["id"]], f"{older['id']} and {younger['id']} at control {c}: {alarms}"
-        )
-    reply = r.post(f"/v1/alarms/{younger['id']}/ack")
+        ids = [a["id"] for a in r.until(lambda: open_alarms(r, kind, 4, c), 30) or []]
+        r.expect("P53", "a trouble joins its block's alarm", ids == [west["id"]], f"{west['id']} at control {c}: {ids}")
+    reply = r.post(f"/v1/alarms/{west['id']}/ack")
     for c in r.ports:
-        works = r.until(lambda: any(a["acknowledgements"] for a in open_alarms(r, kind, middle, c)), 15)
-        r.expect("P53", "either id still works", reply.get("status") == 200 and works, f"{younger['id']} at control {c}: {reply}")
+        works = r.until(lambda: any(a["acknowledgements"] for a in open_alarms(r, kind, 4, c)), 15)
+        r.expect("P53", "its first id still works", reply.get("status") == 200 and works, f"{west['id']} at control {c}: {reply}")
+        beside = [(a["id"], a["acknowledgements"]) for a in open_alarms(r, kind, 6, c)]
+        r.expect("P53", "the next block's alarm stays its own", beside == [(east["id"], [])], f"{east['id']} at control {c}: {beside}")
 
 
 @drill("""extends: storm
@@ -30,29 +30,29 @@ values:
     - {subregions: 2, at: 60s, rise: 5s, share: 0.5}
     - {subregions: 4, at: 120s, rise: 5s, share: 0.5}
 """)
-def merges(r: Run) -> None:
-    """Floods begin on both sides of a shard's border, and join up while a replica is dead. Then outages do."""
+def blocks(r: Run) -> None:
+    """Floods begin on both sides of a shard's border, and come close while a replica is dead. Then outages do."""
     r.acking = False
 
     def first(kind: str, n: int) -> Json:
         return r.until(lambda: open_alarms(r, kind, n), 100)[0]
 
-    older, younger = first("danger", 6), first("danger", 2)
+    east, west = first("danger", 6), first("danger", 2)
     r.at(115)
     r.fault("kill control 1")
     r.at(160)
     r.fault("restart control 1")
-    merged(r, "danger", older, younger, 4)
+    kept_apart(r, "danger", east, west)
     r.whole()
     r.sleep(10)
     r.fault("kill storage 6")
-    older = first("node-down", 6)
+    east = first("node-down", 6)
     r.sleep(8)
     r.fault("kill storage 3")
-    younger = first("node-down", 3)
+    west = first("node-down", 3)
     r.sleep(8)
     r.fault("kill storage 4-5")
-    merged(r, "node-down", older, younger, 4)
+    kept_apart(r, "node-down", east, west)
     r.fault("restart storage 3-6")
     r.finish()
 

@@ -79,7 +79,7 @@ def site(r: Run) -> None:
         r.fault(f"kill control {1 - n}")
         r.sleep(2)
         for a in json.loads(r.call(n, "/v1/alarms")["body"])["alarms"]:
-            if a["id"].startswith("danger-6") and not a["closed"]:
+            if a["kind"] == "danger" and 6 in a["subregions"] and not a["closed"]:
                 r.post(f"/v1/alarms/{a['id']}/clear", n)
         r.sleep(8)
         r.fault(f"restart control {1 - n}")

@@ -4,7 +4,7 @@ import collections
 import json
 
 from common import Json, duration
-from judging.record import LAG, STOPS, Fault, Record
+from judging.record import LAG, STOPS, Record
 from judging.truth import ms
 
 
@@ -94,16 +94,6 @@ def real(rec: Record) -> None:
                 rec.must("P48", "a peak is a true reading", true and true[1] == a["peak"]["value"], lambda: "%s: %s" % (rec.at(e), a["peak"]))
 
 
-def together(rec: Record, a: Json, f: Fault) -> bool:
-    """Whether an alarm is the `node-down` of a storage node that failed within 5 s of a fault, which makes the two one alarm."""
-    return a["kind"] == "node-down" and any(
-        any(g.what in (*STOPS, "pause", "cut") and abs(g.given - f.given) <= 6000 for g in rec.faults.get("storage %d" % n, ()))
-        # A captured node fails when it likes, so there the alarm's own time must show that.
-        or ("storage %d" % n in rec.truth.captured and abs(ms(a["opened"]) - f.given - 5000) <= 6000)
-        for n in a["affected"]
-    )
-
-
 def faltered(rec: Record, a: Json, sent: float) -> bool:
     """Whether each node of an alarm was restarted ten times in ten minutes, and last within two minutes and 5 s (detection.md)."""
 
@@ -112,15 +102,6 @@ def faltered(rec: Record, a: Json, sent: float) -> bool:
         return len(times) >= 10 and times[-1] - times[-10] <= 600000 and sent < times[-1] + 125000
 
     return a["kind"] == "node-down" and "keeps failing for a moment" in a["reason"] and bool(a["subregions"]) and all(map(lately, a["subregions"]))
-
-
-def spell(rec: Record, who: str, f: Fault) -> list[Fault]:
-    """A fault, and those before it between which the process cannot have answered for the 5 s that close its alarm."""
-    faults = [f]
-    for g in sorted(rec.faults[who], key=lambda g: -g.given):
-        if g.what in (*STOPS, "pause") and g.given < faults[-1].given < g.ended + 5000:
-            faults.append(g)
-    return faults
 
 
 def processes(rec: Record) -> None:
@@ -171,10 +152,7 @@ def processes(rec: Record) -> None:
                         rec.must(
                             "P49" if kind != "clock" else "P28",
                             kind + " opens" + " (just after its twin's own start or cut)" * fresh,
-                            any(
-                                (a["kind"] == kind or kind == "control-down" and any(together(rec, a, g) for g in spell(rec, who, f))) and who in a["processes"]
-                                for a in opened
-                            ),
+                            any(a["kind"] == kind and who in a["processes"] for a in opened),
                             lambda: "%s: %s" % (rec.at(e), who),
                         )
         for a in alarms:

@@ -114,7 +114,7 @@ def marks_end(rec: Record) -> None:
 
 
 def blame(rec: Record) -> None:
-    """Alarms blame neither a sound disk nor living sensors, and one incident is one alarm."""
+    """Alarms blame neither a sound disk nor living sensors, and a block has one open alarm of a kind."""
     dead: dict[int, int] = {}
     for (_, n), slots in rec.untaken.items():
         if slots:
@@ -141,13 +141,15 @@ def blame(rec: Record) -> None:
         if rec.said["drowned"] and not rec.truth.captured:
             accused = [a["reason"] for a in body["alarms"] if a["kind"] == "misbehaviour"]
             rec.must("P97", "water is not an attacker", not accused, lambda: "%s: %s" % (rec.at(e), accused))
-        # A late finding, or a replica's own isolation, is another incident than what stands beside it.
-        opened = [a for a in body["alarms"] if not a["closed"] and a["id"].startswith(("danger", "silence", "node-down")) and not a.get("during")]
-        for a, b in ((a, b) for a in opened for b in opened if a["id"] < b["id"] and a["kind"] == b["kind"]):
-            near = any(abs(n - m) <= (1 if a["kind"] == "node-down" else 2) for n in a["subregions"] for m in b["subregions"])
+        # An id ends with a time in seconds, after its kind and block. Those of earlier releases end with a small count.
+        opened = [a for a in body["alarms"] if not a["closed"] and int(a["id"].rpartition("-")[2]) > 10**9]
+        for a in opened:
+            rec.must("P53", "an alarm lies in one shard", len({rec.replicas(n) for n in a["affected"]}) <= 1, lambda: "%s: %s" % (rec.at(e), a))
+        for a, b in ((a, b) for a in opened for b in opened if a["id"] < b["id"]):
+            near = a["id"].rpartition("-")[0] == b["id"].rpartition("-")[0]
             rec.must(
                 "P53",
-                "neighbouring troubles are one alarm",
+                "a block's troubles of one kind are one alarm",
                 not near or e["s"] - apart.setdefault((e["c"], a["id"], b["id"]), e["s"]) < 2000,
                 lambda: "%s: %s in %s, and %s in %s" % (rec.at(e), a["id"], a["subregions"], b["id"], b["subregions"]),
             )

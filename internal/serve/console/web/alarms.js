@@ -95,7 +95,7 @@ function card(alarm) {
       html('small', { title: `Alarm ${alarm.id}, opened ${dated(alarm.opened)} UTC` }, closed ? 'closed ' : '', age(closed ?? alarm.opened), ' ago')),
     stretchOf(alarm) !== '' && html('p', {}, html('b', {}, stretchOf(alarm))),
     alarm.late && html('p', {}, html('b', {}, lateText(alarm))),
-    html('p', {}, alarm.reason),
+    html('p', {}, [alarm.reason, alarm.detail].filter(Boolean).join(' ')),
     alarm.peak && html('p', {}, peakText(alarm.peak)),
     historyOf(alarm),
     recovered.length > 0 && html('p', { class: 'quiet' }, `Recovered: ${places(recovered)}.`),

@@ -10,10 +10,6 @@ import (
 // Size is a value in tenths, in its rule's direction: negated for a rule about low values. So a larger one is worse.
 type Size int
 
-// Step counts the halves of its limit by which a cell's third worst sensor is beyond that limit.
-// Under a limit of 80 kPa, step 1 begins at 120 and step 2 at 160.
-type Step int
-
 // leastHalf keeps the steps apart under a limit near zero.
 const leastHalf Size = 30
 
@@ -45,11 +41,14 @@ func (w *Worst) Add(sensor roster.SensorID, size Size) {
 	slices.SortFunc(w.marks[:w.count], func(a, b mark) int { return cmp.Compare(b.size, a.size) })
 }
 
-// step is 0 for a cell with fewer than three sensors.
-func (w *Worst) step(limit Size) Step {
+// Step counts the halves of a limit by which the third worst sensor is beyond that limit. Under a limit
+// of 80 kPa, step 1 begins at 120 and step 2 at 160. It is 0 for a cell with fewer than three sensors.
+func (w *Worst) Step(limit Size) Step {
 	if w.count < len(w.marks) {
 		return 0
 	}
-	half := max(leastHalf, limit/2, -limit/2)
-	return Step(max(0, w.marks[w.count-1].size-limit) / half)
+	return Step(max(0, w.marks[w.count-1].size-limit) / (FirstStep(limit) - limit))
 }
+
+// FirstStep returns the size at which step 1 begins.
+func FirstStep(limit Size) Size { return limit + max(leastHalf, limit/2, -limit/2) }

@@ -8,15 +8,16 @@ import (
 	"example.com/levee/internal/platform/known"
 )
 
-// wholeWithoutAsks lists an alarm before or after a far shard's ask has come, and answers it with only raised and affected, as a program for 0.5.0 does.
+// wholeWithoutAsks lists an alarm before or after another replica's ask has come, and answers it with only raised and affected, as a program for 0.5.0 does.
 func wholeWithoutAsks(t *testing.T, listHadIt bool) (shown api.Shown, whole bool) {
 	t.Helper()
-	st := story{}
+	st, grave := story{}, silence(140)
+	grave.Level = levelStopped
 	st.raise(1, 10, silence(5))
 	st.raise(2, 10, silence(5))
-	st.raise(1, 30, silence(20))
+	st.raise(1, 30, grave)
 	card := listed(Incidents(st.episodes())[0], 0).Alarm()
-	if st.raise(2, 20, silence(140)); listHadIt {
+	if st.raise(2, 20, grave); listHadIt {
 		card = listed(Incidents(st.episodes())[0], 0).Alarm()
 	}
 	shown = api.Shown{Raised: card.Raised, Affected: card.Affected}
