@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"time"
@@ -102,6 +103,23 @@ func (a *Alarm) Title() string {
 		return string(a.Kind) + " (" + string(a.Level) + ", late)"
 	}
 	return string(a.Kind) + " (" + string(a.Level) + ")"
+}
+
+// CompareGravity returns a positive number if a is graver than b. A danger is graver than a silence, and that than any other kind.
+// Then the level decides, and then the step.
+func CompareGravity(a, b *Alarm) int {
+	class := func(a *Alarm) int {
+		switch {
+		case a.Level == LevelAction:
+			return 3
+		case a.Kind == Danger:
+			return 2
+		case a.Kind == Silence:
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(class(a), class(b)), cmp.Compare(a.Step, b.Step))
 }
 
 // Place says where the alarm is, such as "subregions 3-5 and control 1".
@@ -213,6 +231,8 @@ type Webhook struct {
 // WebhookSecret is the key that signs the webhook's events, as Standard Webhooks libraries take it.
 type WebhookSecret struct {
 	Secret string `json:"secret"`
+	// District is the one whose webhook it is for, or empty for the network's.
+	District string `json:"district,omitempty"`
 }
 
 // ControlState says whether a control process can be asked.

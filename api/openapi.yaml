@@ -428,6 +428,8 @@ paths:
       operationId: webhookSecret
       summary: The key that signs the webhook's events, each a `Notice`. It needs the operator token.
       description: A process that may have missed a revocation answers 503.
+      parameters:
+        - {name: district, in: query, description: "Asks for the key of that district's webhook. A district's token gets only its own, also without this.", schema: {type: string}}
       responses:
         "200":
           description: The key, as Standard Webhooks libraries take it.
@@ -1777,6 +1779,7 @@ components:
         stretches: {type: array, items: {$ref: "#/components/schemas/Stretch"}}
         districts: {type: array, items: {$ref: "#/components/schemas/District"}}
         webhook: {type: boolean, description: Whether there is one. Its address may be a secret.}
+        district_webhooks: {type: array, items: {type: string}, description: The districts that have one of their own.}
         subregions: {type: integer, description: Includes those that have yet to begin.}
         spares: {type: integer, description: Of each subregion.}
         replicas: {type: integer, description: Of each shard.}
@@ -1828,6 +1831,7 @@ components:
       required: [secret]
       properties:
         secret: {type: string}
+        district: {type: string, description: The one whose webhook it is for. Absent for the network's.}
     Notice:
       description: What the alarm webhook receives. One id always comes with one body.
       type: object

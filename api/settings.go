@@ -13,6 +13,8 @@ type Settings struct {
 	Districts Districts `json:"districts"`
 	// Webhook says whether there is one. Its address may be a secret.
 	Webhook bool `json:"webhook"`
+	// DistrictWebhooks names the districts that have one of their own.
+	DistrictWebhooks []string `json:"district_webhooks,omitempty"`
 
 	// Subregions includes those that have yet to begin. Spares are each subregion's, and Replicas each shard's.
 	Subregions int `json:"subregions"`

@@ -56,7 +56,12 @@ func (c *Client) Maintenance(ctx context.Context, subregions ...int) (*api.Senso
 	return get[api.Sensors](ctx, c, "/v1/maintenance", subregions, about(subregions))
 }
 
-// WebhookSecret returns the key that signs the webhook's events. It needs the operator token.
+// WebhookSecret returns the key that signs the webhook's events. It needs an operator's token, and a district's gets that district's key.
 func (c *Client) WebhookSecret(ctx context.Context) (*api.WebhookSecret, error) {
 	return get[api.WebhookSecret](ctx, c, "/v1/webhook/secret", nil, nil)
+}
+
+// DistrictWebhookSecret is WebhookSecret for a district's own webhook. That district's token will do.
+func (c *Client) DistrictWebhookSecret(ctx context.Context, district string) (*api.WebhookSecret, error) {
+	return get[api.WebhookSecret](ctx, c, "/v1/webhook/secret", nil, url.Values{"district": {district}})
 }

@@ -1,13 +1,13 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/levee/api"
 	"example.com/levee/client"
@@ -16,13 +16,15 @@ import (
 func alarmsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "alarms",
-		Short:   "List alarms; acknowledge or clear one",
-		Example: "  levee alarms\n  levee alarms --open\n  levee alarms --last 12h --subregions 'Pump house' --history\n  levee alarms ack ID --comment 'patrol sent'",
+		Short:   "List alarms, the gravest first; acknowledge or clear some",
+		Example: "  levee alarms\n  levee alarms --open --full\n  levee alarms --district Harbour\n  levee alarms --last 12h --subregions 'Pump house' --history\n  levee alarms ack ID --comment 'patrol sent'",
 		Args:    cobra.NoArgs,
 	}
 	find, asJSON := clusterFlags(cmd), addJSONFlag(cmd)
 	open := cmd.Flags().Bool("open", false, "leave out closed alarms")
-	history := cmd.Flags().Bool("history", false, "show how each danger alarm has gone")
+	var view alarmView
+	cmd.Flags().BoolVar(&view.full, "full", false, "show all that is known of each alarm, and not just two lines")
+	cmd.Flags().BoolVar(&view.history, "history", false, "show how each danger alarm has gone")
 	scope := addScopeFlags(cmd, "all", "only alarms that have covered one of these")
 	page := pageFlags(cmd, "closed alarms, the unacknowledged first")
 	cmd.MarkFlagsMutuallyExclusive("open", "limit")
@@ -46,52 +48,97 @@ func alarmsCommand() *cobra.Command {
 		if *asJSON {
 			return errors.Join(printJSON(cmd, list), partial(list.Coverage))
 		}
-		printAlarms(cmd.OutOrStdout(), list.Alarms, *history)
+		view.onlyGravest = subregions == nil && page(window, false) != nil && !cmd.Flags().Changed("limit") && !cmd.Flags().Changed("before")
+		if err := view.print(cmd.OutOrStdout(), list.Alarms); err != nil {
+			return err
+		}
 		printMore(cmd.OutOrStdout(), list.More)
 		return partial(list.Coverage)
 	})
 	cmd.AddCommand(
-		alarmActionCommand(find, asJSON, api.VerbAck, "Record that an operator has seen an alarm", "patrol sent"),
-		alarmActionCommand(find, asJSON, api.VerbClear, "Close an alarm, and lift the flag from a proven cheat", "node replaced"),
+		alarmActionCommand(find, asJSON, api.VerbAck, "Record that an operator has seen some alarms", "patrol sent"),
+		alarmActionCommand(find, asJSON, api.VerbClear, "Close some alarms, and lift the flag from a proven cheat", "node replaced"),
 		webhookSecretCommand(find, asJSON))
 	return cmd
 }
 
 func alarmActionCommand(find func() (client.Config, error), asJSON *bool, what, short, comment string) *cobra.Command {
 	cmd := &cobra.Command{
-		Use: what + " ID", Short: short, Args: cobra.ExactArgs(1),
+		Use: what + " ID...", Short: short, Args: cobra.MinimumNArgs(1),
 		Example: fmt.Sprintf("  levee alarms %s ID --comment '%s'", what, comment),
 	}
 	note := noteFlags(cmd)
 	requestIDFlag(cmd, note)
-	cmd.RunE = withClient(find, func(cmd *cobra.Command, args []string, c *client.Client) error {
-		done, err := c.AnswerAlarm(cmd.Context(), args[0], what, *note)
-		if err != nil {
-			return err
+	cmd.RunE = withClient(find, func(cmd *cobra.Command, ids []string, c *client.Client) error {
+		done, failure := answerAlarms(cmd.Context(), c, ids, what, *note)
+		if len(done) == 0 {
+			return failure
 		}
-		// The action covers what was shown, so show it.
-		log := api.Actions{Actions: []api.Action{done.Action}}
+		// An action covers what was shown, so show it.
 		if *asJSON {
-			warnUnconfirmed(cmd, done.Action)
-			return printJSON(cmd, struct {
-				api.Actions
-				Alarm *api.Alarm `json:"alarm,omitempty"`
-			}{log, done.Alarm})
+			return errors.Join(printAnswersAsJSON(cmd, done, len(ids) == 1), failure)
 		}
-		if done.Alarm != nil {
-			printAlarm(cmd.OutOrStdout(), done.Alarm)
+		for _, d := range done {
+			if d.Alarm != nil {
+				alarmView{full: len(ids) == 1}.printOne(cmd.OutOrStdout(), d.Alarm)
+			}
+			failure = errors.Join(printDone(cmd, false, d.Action), failure)
 		}
-		return printDone(cmd, false, done.Action)
+		return failure
 	})
 	return cmd
 }
 
+// answerAlarms acts on some alarms side by side, since each needs only its own shard. One that fails stops no other.
+func answerAlarms(ctx context.Context, c *client.Client, ids []string, what string, note api.Note) ([]*api.AlarmAction, error) {
+	const atOnce = 8
+	done, failures := make([]*api.AlarmAction, len(ids)), make([]error, len(ids))
+	var acting errgroup.Group
+	acting.SetLimit(atOnce)
+	for i, id := range ids {
+		if slices.Index(ids, id) < i {
+			continue
+		}
+		acting.Go(func() error {
+			if done[i], failures[i] = c.AnswerAlarm(ctx, id, what, note); failures[i] != nil && len(ids) > 1 {
+				failures[i] = fmt.Errorf("%s: %w", plain(id), failures[i])
+			}
+			return nil
+		})
+	}
+	_ = acting.Wait() // each failure is in the list
+	return slices.DeleteFunc(done, func(d *api.AlarmAction) bool { return d == nil }), errors.Join(failures...)
+}
+
+// printAnswersAsJSON gives what was covered as alarm if one id was given, and otherwise as alarms.
+func printAnswersAsJSON(cmd *cobra.Command, done []*api.AlarmAction, single bool) error {
+	var all struct {
+		api.Actions
+		Alarm  *api.Alarm   `json:"alarm,omitempty"`
+		Alarms []*api.Alarm `json:"alarms,omitempty"`
+	}
+	for _, d := range done {
+		warnUnconfirmed(cmd, d.Action)
+		if all.Actions.Actions = append(all.Actions.Actions, d.Action); single {
+			all.Alarm = d.Alarm
+		} else if d.Alarm != nil {
+			all.Alarms = append(all.Alarms, d.Alarm)
+		}
+	}
+	return printJSON(cmd, all)
+}
+
 func webhookSecretCommand(find func() (client.Config, error), asJSON *bool) *cobra.Command {
-	return &cobra.Command{
+	var district string
+	cmd := &cobra.Command{
 		Use: "webhook-secret", Short: "Print the key with which a webhook's receiver checks signatures", Args: cobra.NoArgs,
-		Example: "  levee alarms webhook-secret",
+		Example: "  levee alarms webhook-secret\n  levee alarms webhook-secret --district Harbour",
 		RunE: withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error {
-			key, err := c.WebhookSecret(cmd.Context())
+			fetch := c.WebhookSecret
+			if cmd.Flags().Changed("district") {
+				fetch = func(ctx context.Context) (*api.WebhookSecret, error) { return c.DistrictWebhookSecret(ctx, district) }
+			}
+			key, err := fetch(cmd.Context())
 			if err != nil {
 				return err
 			}
@@ -102,54 +149,6 @@ func webhookSecretCommand(find func() (client.Config, error), asJSON *bool) *cob
 			return err
 		}),
 	}
-}
-
-func printAlarms(out io.Writer, alarms []api.Alarm, history bool) {
-	fmt.Fprintln(out, count(len(alarms), "alarm"))
-	for i := range alarms {
-		fmt.Fprintln(out)
-		printAlarm(out, &alarms[i])
-		if history {
-			printStages(out, alarms[i].History)
-		}
-	}
-}
-
-func printStages(out io.Writer, stages []api.Stage) {
-	for _, s := range stages {
-		if s.Level == "" {
-			fmt.Fprintf(out, "  %v  over\n", s.At)
-		} else {
-			fmt.Fprintf(out, "  %v  %-7s  peak %5.1f  in %s\n", s.At, plain(string(s.Level)), s.Peak, plain(s.Subregions))
-		}
-	}
-}
-
-func printAlarm(out io.Writer, a *api.Alarm) {
-	state := "OPEN"
-	if a.Closed != nil {
-		state = "closed " + a.Closed.String()
-	}
-	fmt.Fprintf(out, "%s  %s in %s, opened %v, %s\n  %s\n", a.ID, a.Title(), plain(a.Place()), a.Opened, state, plain(a.Reason))
-	if p := a.Peak; p != nil {
-		fmt.Fprintf(out, "  peak: %v, from sensor %d at %v\n", p, p.Sensor, p.Time)
-	}
-	if len(a.Rules) > 0 {
-		fmt.Fprintln(out, "  rules:", plain(strings.Join(a.Rules, ", ")))
-	}
-	if recovered := slices.DeleteFunc(slices.Clone(a.Affected), func(s int) bool { return slices.Contains(a.Subregions, s) }); len(recovered) > 0 {
-		fmt.Fprintln(out, "  recovered:", api.Subregions(recovered))
-	}
-	if len(a.Suspects) > 0 {
-		fmt.Fprintln(out, "  suspects:", strings.Join(a.Suspects, ", "))
-	}
-	if len(a.Proven) > 0 {
-		fmt.Fprintln(out, "  proven:", strings.Join(a.Proven, ", "))
-	}
-	for _, ack := range a.Acknowledgements {
-		fmt.Fprintf(out, "  acknowledged by %s at %v: %s\n", plain(ack.By), ack.At, plain(ack.Comment))
-	}
-	if a.Acknowledged == nil && len(a.Acknowledgements) > 0 {
-		fmt.Fprintf(out, "  NOT ACKNOWLEDGED since it asked again at %v\n", a.Raised)
-	}
+	cmd.Flags().StringVar(&district, "district", "", "print the key of the district with this `name` (default: your token's, or else the network's)")
+	return cmd
 }

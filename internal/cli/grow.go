@@ -129,6 +129,11 @@ func amendmentAction(note *api.Note, verb string, before, after *roster.Plan) (*
 	if !bytes.Equal(before.Webhook(), after.Webhook()) {
 		changes = append(changes, "the webhook")
 	}
+	for _, d := range after.DistrictIDs() {
+		if !bytes.Equal(before.WebhookOf(d), after.WebhookOf(d)) {
+			changes = append(changes, "the webhook of "+d.Name)
+		}
+	}
 	if changes == nil {
 		return nil, nil //nolint:nilnil // nothing is to be logged
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -125,7 +126,8 @@ func postsAlarms(d *deploy.Directory) bool {
 	if sc, err := cluster.ReadScenario(d); err == nil {
 		address = cmp.Or(address, sc.Deployment.Webhook)
 	}
-	return address != "" && address != webhook.None && !d.Practice()
+	isURL := func(address string) bool { return address != "" && address != webhook.None }
+	return slices.ContainsFunc(append(d.DistrictsPostTo(), address), isURL) && !d.Practice()
 }
 
 // ask reads a yes or a no.

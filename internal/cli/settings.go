@@ -53,6 +53,9 @@ func showSettings(asJSON *bool) clientRun {
 		t.row("map", mapText(m))
 		t.row("layout.districts", cmp.Or(stretchesText(s.Districts.AsStretches()), "none"))
 		t.row("webhook", map[bool]string{true: "set", false: "none"}[s.Webhook])
+		if len(s.DistrictWebhooks) > 0 {
+			t.row("districts' webhooks", strings.Join(s.DistrictWebhooks, ", "))
+		}
 		t.row("subregions", s.Subregions)
 		t.row("spares", s.Spares)
 		t.row("replicas", s.Replicas)
@@ -98,6 +101,7 @@ another operator came first, so give it again, 1 error, 2 usage.`,
 		Example: `  levee settings set retention=60d seal_after=8h
   levee settings set 'layout.stretches=[{name: Pump house, subregions: 12-13}]'
   levee settings set 'layout.stretches=[{name: Mill reach, subregions: 2-6, line: dikes.geojson, km: 41.5, protects: Eastwick}]'
+  levee settings set webhook=https://pager.example/harbour --district Harbour
   levee settings set webhook=none`,
 		Args: cobra.MinimumNArgs(1),
 	}
@@ -105,6 +109,7 @@ another operator came first, so give it again, 1 error, 2 usage.`,
 	// This lets a script shorten the retention, which has no gain to measure. It is off because that
 	// deletes readings for good. Turn it on where nobody is there to answer. See journal/growth.md.
 	yes := cmd.Flags().Bool("yes", false, "shorten the retention without asking")
+	district := cmd.Flags().String("district", "", "set the webhook of the district with this `name`, which gets its alarms beside the network's")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if cmd.Flag("server").Changed {
 			return usagef("a change of settings is signed with the root key, so it needs --dir and not --server")
@@ -112,7 +117,13 @@ another operator came first, so give it again, 1 error, 2 usage.`,
 		return amend(cmd, dirOf(cmd), &deploy.PlanChange{OnlySettings: true, Draft: func(r *deploy.Root, now roster.Time) (roster.Amendment, *api.Action, error) {
 			a := roster.Amendment{Edition: r.Plan.Edition() + 1}
 			for _, pair := range args {
-				if err := readSetting(&a, r, pair, now); err != nil {
+				var err error
+				if cmd.Flags().Changed("district") {
+					err = readDistrictSetting(&a, r, *district, pair)
+				} else {
+					err = readSetting(&a, r, pair, now)
+				}
+				if err != nil {
 					return a, nil, usageError(err)
 				}
 			}
@@ -154,15 +165,7 @@ func readSetting(a *roster.Amendment, r *deploy.Root, pair string, now roster.Ti
 	case "districts", "layout.districts":
 		a.Redraw, err = readDistricts(r, value, now)
 	case "webhook", "deployment.webhook":
-		if value == "-" {
-			value = os.Getenv("LEVEE_WEBHOOK")
-		}
-		if value != webhook.None {
-			err = webhook.CheckURL(value)
-		}
-		if value != r.Webhook() {
-			a.Webhook = r.SealWebhook(value)
-		}
+		err = readWebhook(a, r, roster.DistrictID{}, value)
 	case "subregions", "layout.subregions", "spares", "layout.spares", "replicas", "deployment.replicas":
 		err = errors.New("change that with 'levee grow'")
 	case "danger":
@@ -173,6 +176,38 @@ func readSetting(a *roster.Amendment, r *deploy.Root, pair string, now roster.Ti
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", key, err)
+	}
+	return nil
+}
+
+// readDistrictSetting takes the one setting that a district has of its own.
+func readDistrictSetting(a *roster.Amendment, r *deploy.Root, district, pair string) error {
+	of, err := r.Plan.DistrictNamed(district)
+	if err != nil {
+		return err
+	}
+	address, found := strings.CutPrefix(pair, "webhook=")
+	if !found {
+		return errors.New("--district takes only webhook=URL: the other settings are the whole network's")
+	}
+	return readWebhook(a, r, of, address)
+}
+
+func readWebhook(a *roster.Amendment, r *deploy.Root, of roster.DistrictID, address string) error {
+	if address == "-" {
+		address = os.Getenv("LEVEE_WEBHOOK")
+	}
+	if address != webhook.None {
+		if err := webhook.CheckURL(address); err != nil {
+			return err
+		}
+	}
+	switch {
+	case address == r.Webhook(of):
+	case of.None():
+		a.Webhook = r.SealWebhook(address)
+	default:
+		a.Webhooks = map[string][]byte{of.Name: r.SealWebhook(address)}
 	}
 	return nil
 }

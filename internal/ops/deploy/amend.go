@@ -363,8 +363,12 @@ func askControl(ctx context.Context, one *client.Client, control, edition int, c
 // SealWebhook returns Amendment.Webhook.
 func (r *Root) SealWebhook(address string) []byte { return r.issuer.authority.SealWebhook(address) }
 
-// Webhook returns the address that an amendment has set, or "".
-func (r *Root) Webhook() string {
-	address, _ := r.issuer.authority.OpenWebhook(r.Plan.Webhook()) // with none there is none
+// Webhook returns the address that an amendment has given a district, or the network for no district, or else "".
+func (r *Root) Webhook(of roster.DistrictID) string {
+	sealed := r.Plan.Webhook()
+	if !of.None() {
+		sealed = r.Plan.WebhookOf(of)
+	}
+	address, _ := r.issuer.authority.OpenWebhook(sealed) // with none there is none
 	return address
 }

@@ -140,7 +140,7 @@ func (how Restoring) beginEra(r *Root) error {
 	return r.Revise(action, revision.Change{Amend: &roster.Amendment{Edition: r.Plan.Edition() + 1, Retention: how.Retention}})
 }
 
-// PostsTo returns where a saved plan has alarms posted, or "" if it does not say.
+// PostsTo returns where a saved plan has the network's alarms posted, or "" if it does not say.
 func (d *Directory) PostsTo() (address string) {
 	if from, err := d.issuer(); err == nil {
 		amended, _ := from.authority.OpenWebhook(d.Plan.Webhook()) // with none there is none
@@ -149,6 +149,17 @@ func (d *Directory) PostsTo() (address string) {
 		address = cmp.Or(amended, revised, address)
 	}
 	return address
+}
+
+// DistrictsPostTo returns where it has those of each district posted.
+func (d *Directory) DistrictsPostTo() (addresses []string) {
+	if from, err := d.issuer(); err == nil {
+		for _, district := range d.Plan.DistrictIDs() {
+			address, _ := from.authority.OpenWebhook(d.Plan.WebhookOf(district)) // with none there is none
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 // renewKeys writes every process's keys anew, on one machine.

@@ -89,7 +89,7 @@ func deskAttempts(w *world) map[string]struct {
 		of := func(id int) attempt { return attempt{fmt.Sprintf("/v1/sensors/%d/%s", id, verb), "{}"} }
 		return sorts{[]attempt{of(120), of(deadSensor), of(300)}, map[string]attempt{"West": of(119), "Mid": of(deadSensor)}}
 	}
-	const notes, rules = "/v1/notes", "/v1/rules/apply"
+	const notes, rules, secret = "/v1/notes", "/v1/rules/apply", "/v1/webhook/secret"
 	return map[string]sorts{
 		rules: {
 			[]attempt{{rules, `{"district": "Mid", "rules": []}`}, {rules, `{"rules": [{"above": 90, "subregions": "2-3"}]}`}},
@@ -97,6 +97,7 @@ func deskAttempts(w *world) map[string]struct {
 		},
 		"/v1/alarms/{id}/ack": onAlarm("ack"), "/v1/alarms/{id}/clear": onAlarm("clear"),
 		"/v1/sensors/{id}/retire": onSensor("retire"), "/v1/sensors/{id}/enroll": onSensor("enroll"),
+		secret: {[]attempt{{secret + "?district=Mid", ""}}, map[string]attempt{"West": {secret, ""}, "Mid": {secret + "?district=mid", ""}}},
 		notes: {
 			[]attempt{
 				{notes, `{"comment": "boil", "subregions": "2-3"}`}, {notes, `{"comment": "boil", "subregions": "7"}`}, {notes, `{"comment": "boil", "subregions": "Mid", "keep": "pressure"}`},

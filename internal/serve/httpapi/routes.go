@@ -104,7 +104,7 @@ var routes = []route{
 	{"GET", "/v1/map", viewer, false, (*Server).drawing},
 	{"GET", "/v1/servers", viewer, false, (*Server).servers},
 	{"GET", "/v1/settings", viewer, false, (*Server).settings},
-	{"GET", "/v1/webhook/secret", operator, false, (*Server).webhookSecret},
+	{"GET", "/v1/webhook/secret", desk, false, (*Server).webhookSecret},
 	{"GET", "/v1/backup", operator, false, (*Server).backup},
 	{"POST", "/v1/backup/pieces", operator, false, (*Server).backupPieces},
 	{"POST", "/v1/import", operator, true, (*Server).importSalvage},

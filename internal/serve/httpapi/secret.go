@@ -8,17 +8,27 @@ import (
 	"sync/atomic"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/proto/roster"
 )
 
+// webhookSecret gives a district's token only that district's key, and does so if none is named.
 func (s *Server) webhookSecret(c *call) error {
-	if _, err := c.only(); err != nil {
+	params, err := c.only("district")
+	if err != nil {
 		return err
+	}
+	of := c.district
+	if params.Has("district") {
+		if of, err = s.Plan.InForce().DistrictNamed(params.Get("district")); err != nil {
+			return badRequest(err)
+		}
+	}
+	if !c.district.None() && of != c.district {
+		return problem(http.StatusForbidden, "your token is limited to district %s, and this is the key of %s", c.district.Name, of.Name)
 	}
 	if err := s.authorizeKey(c); err != nil {
 		return err
 	}
-	return c.writeJSON(http.StatusOK, &api.WebhookSecret{Secret: s.Authority.Webhook(roster.DistrictID{})})
+	return c.writeJSON(http.StatusOK, &api.WebhookSecret{Secret: s.Authority.Webhook(of), District: of.Name})
 }
 
 // authorizeKey is stricter than authorize, since a thief's change is made void later and a key cannot be taken back.

@@ -16,6 +16,11 @@ func (s *Server) settings(c *call) error {
 		Stretches: append(api.Stretches{}, inForce.Stretches...), Districts: append(api.Districts{}, inForce.Districts...), Webhook: s.webhookAddress.current() != "",
 		Subregions: inForce.Subregions(), Spares: inForce.Spares, Replicas: inForce.Replicas, Growth: []api.Growth{},
 	}
+	for _, d := range inForce.DistrictIDs() {
+		if s.webhookAddress.ofDistrict(d) != "" {
+			settings.DistrictWebhooks = append(settings.DistrictWebhooks, d.Name)
+		}
+	}
 	before := inForce.Origin()
 	for _, g := range inForce.Growth {
 		after, err := before.Grown(g)

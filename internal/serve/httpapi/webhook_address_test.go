@@ -3,12 +3,15 @@ package httpapi
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm/webhook"
@@ -21,6 +24,14 @@ type pager struct {
 	mu   sync.Mutex
 	seen map[string]bool
 	last map[string]api.Notice
+	// secret, if set, is the key of the only signatures that it heeds.
+	secret string
+}
+
+func (p *pager) checkWith(secret string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.secret = secret
 }
 
 func newPager(t *testing.T) *pager {
@@ -29,7 +40,11 @@ func newPager(t *testing.T) *pager {
 		var n api.Notice
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if json.NewDecoder(r.Body).Decode(&n) == nil && !p.seen[n.ID] {
+		body := must(io.ReadAll(r.Body))
+		if p.secret != "" && must(standardwebhooks.NewWebhook(p.secret)).VerifyIgnoringTimestamp(body, r.Header) != nil {
+			t.Errorf("%s is not signed with its desk's key", body)
+		}
+		if json.Unmarshal(body, &n) == nil && !p.seen[n.ID] {
 			p.seen[n.ID], p.last[n.Alarm.ID] = true, n
 		}
 	}))

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,8 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/proto/roster"
 )
 
 // inBackground runs a server's task until the test ends.
@@ -122,4 +125,45 @@ func TestAShardPagesWithEveryOtherShardDead(t *testing.T) {
 	w.eventually("it is told of its last node", func() bool { return receiver.of(api.NodeDown, 3).Event == api.Opened })
 	w.dead[3].Store(false)
 	w.eventually("it is told of the end", func() bool { return receiver.of(api.NodeDown, 3).Event == api.Closed })
+}
+
+func TestEachDistrictsWebhookGetsItsOwnAlarmsUnderItsOwnKey(t *testing.T) {
+	t.Parallel()
+	w, desks := newDistrictWorld(t), map[string]*pager{"": newPager(t), "West": newPager(t), "Mid": newPager(t)}
+	state := w.controls[0].Revisions.State()
+	a := &roster.Amendment{Edition: 1, Webhook: authority.SealWebhook(desks[""].URL), Webhooks: map[string][]byte{}}
+	desks[""].checkWith(must(w.client(0).WebhookSecret(t.Context())).Secret)
+	keys := map[string]bool{desks[""].secret: true}
+	for _, name := range []string{"West", "Mid"} {
+		a.Webhooks[name] = authority.SealWebhook(desks[name].URL)
+		desks[name].checkWith(must(w.client(0).DistrictWebhookSecret(t.Context(), name)).Secret)
+		keys[desks[name].secret] = true
+	}
+	signed := must(state.Sign(rootKey, nil, revision.Change{Amend: a}))
+	for i, s := range w.servers {
+		if err := w.controls[i].Revisions.Add(signed); err != nil {
+			t.Fatal(err)
+		}
+		inBackground(t, s.webhook.Run)
+	}
+	// West has the first, Mid lies in both shards, and the last is in no district.
+	places := map[int]string{0: "West", 3: "Mid", 7: ""}
+	for subregion := range places {
+		w.dead[subregion].Store(true)
+	}
+	for subregion, district := range places {
+		w.eventually(fmt.Sprintf("the network and %q hear of subregion %d", district, subregion), func() bool {
+			return desks[""].of(api.NodeDown, subregion).Event != "" && desks[district].of(api.NodeDown, subregion).Event != ""
+		})
+	}
+	for subregion, district := range places {
+		for _, other := range []string{"West", "Mid"} {
+			if n := desks[other].of(api.NodeDown, subregion); other != district && n.Event != "" {
+				t.Errorf("%s is told: %s", other, n.Text)
+			}
+		}
+	}
+	if settings := must(w.client(0).Settings(t.Context())); len(keys) != len(desks) || !slices.Equal(settings.DistrictWebhooks, []string{"West", "Mid"}) {
+		t.Errorf("there are %d keys, and the settings are %+v", len(keys), settings)
+	}
 }
