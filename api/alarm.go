@@ -2,6 +2,8 @@ package api
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -130,9 +132,41 @@ func (a *Alarm) Place() string {
 	}
 	text := strings.Join(append(places, a.Processes...), " and ")
 	if a.KM != nil {
-		text += ", km " + a.KM.String()
+		text += ", km " + a.lengthsText()
 	}
 	return text + a.Words()
+}
+
+// Lengths returns the parts of the alarm's KM that have its cells, from the west. A block can have troubles that lie far apart.
+func (a *Alarm) Lengths() (lengths []KMRange) {
+	if a.KM == nil {
+		return nil
+	}
+	for _, run := range slices.SortedFunc(slices.Values(a.Cells), func(a, b CellRun) int { return cmp.Compare(a.KM.From, b.KM.From) }) {
+		if last := len(lengths) - 1; last >= 0 && run.KM.From <= lengths[last].To {
+			lengths[last] = lengths[last].Join(run.KM)
+		} else if a.KM.From < run.KM.To && run.KM.From <= a.KM.To {
+			lengths = append(lengths, run.KM)
+		}
+	}
+	if len(lengths) == 0 {
+		return []KMRange{*a.KM}
+	}
+	lengths[0].From, lengths[len(lengths)-1].To = a.KM.From, a.KM.To
+	return lengths
+}
+
+func (a *Alarm) lengthsText() string {
+	const mostNamed = 3
+	lengths := a.Lengths()
+	if len(lengths) > mostNamed {
+		return fmt.Sprintf("%v at %d places", a.KM, len(lengths))
+	}
+	var texts []string
+	for _, km := range lengths {
+		texts = append(texts, km.String())
+	}
+	return strings.Join(texts, " and ")
 }
 
 // SubregionOfAlarm returns the one in which an alarm began, if its id is well formed.
