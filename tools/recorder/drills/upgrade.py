@@ -6,7 +6,7 @@ import re
 import subprocess
 
 from common import now, stamp
-from drills.kit import drill, in_force, scenario, strike, wipe_controls
+from drills.kit import drill, in_force, open_alarms, scenario, stays, strike, wipe_controls
 from recording.run import Run
 
 
@@ -58,6 +58,39 @@ def upgrade(r: Run) -> None:
     first, second = (run(r, "sim", "storm", "--subregions", "3", "--for", "2m", "--seed", str(r.seed), "--json") for _ in range(2))
     r.expect("P88", "a simulation repeats itself", first[0] == 0 and first[1].partition("{")[2] == second[1].partition("{")[2], first[1][:200])
     r.finish()
+
+
+@drill(scenario(subregions=6, flood="1-4", deployment="{shard_size: 3}"), release="LEVEE_OLD_BIN")
+def upgrade_in_trouble(r: Run) -> None:
+    """A flood across two shards and a drowning stand at the upgrade, and an outage is over. All have been acknowledged."""
+    r.acking = False
+    r.at(20)
+    r.fault("kill subregion 5 --share 0.4")
+    strike(r, "storage 0", "kill", 10)
+    r.until(lambda: open_alarms(r, "silence", 5), 90)
+    r.at(170)
+    before = r.read(0, "/v1/alarms")["alarms"]
+    for a in before:
+        r.post(f"/v1/alarms/{a['id']}/ack", shown={k: a[k] for k in ("raised", "affected", "asks") if k in a})
+    troubles = [(a["kind"], n) for a in before if not a["closed"] for n in a["subregions"]]
+    r.expect("drill", "two kinds of trouble stand, and one is over", len({kind for kind, _ in troubles}) >= 2 and any(a["closed"] for a in before), before)
+    r.down()
+    r.binary = os.environ["LEVEE_BIN"]
+    r.up()
+    r.whole(90)
+    r.expect("P530", "a trouble that stands has an open alarm throughout", stays(r, lambda c: all(open_alarms(r, *t, c) for t in troubles), 45), troubles)
+    for c in r.ports:
+        after = {name: a for a in r.read(c, "/v1/alarms")["alarms"] for name in [a["id"], *a.get("includes", [])]}
+        for a in before:
+            kept = after.get(a["id"], {})
+            r.expect("P530", "an alarm keeps its id, and has not closed meanwhile", kept and kept["closed"] == a["closed"], f"control {c}: {a} is {kept}")
+            r.expect("P530", "its acknowledgement is kept", kept.get("acknowledgements"), f"control {c}: {kept}")
+    for a in r.read(0, "/v1/alarms")["alarms"]:
+        r.post(f"/v1/alarms/{a['id']}/ack", shown={k: a[k] for k in ("raised", "affected")})
+    r.sleep(3)
+    asking = lambda c: [a for kind, n in troubles for a in open_alarms(r, kind, n, c) if not a["acknowledged"]]
+    r.expect("P530", "it asks only once more, and an old request answers that", stays(r, lambda c: not asking(c), 20), asking(0))
+    r.finish(15)
 
 
 def install(r: Run, mark: bytes) -> None:
