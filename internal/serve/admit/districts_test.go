@@ -61,3 +61,24 @@ func TestOneDistrictsCrowdDoesNotFillTheLineOfAProcessThatSheds(t *testing.T) {
 		t.Error("the other district waits behind the whole crowd")
 	}
 }
+
+func TestOneDistrictsCrowdLeavesMemoryForAnother(t *testing.T) {
+	g := New(limits)
+	hold := func(who Client) error {
+		p, err := g.Enter(who)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(p.Leave)
+		return p.Hold(20)
+	}
+	held := 0
+	for hold(Client{Name: fmt.Sprint("viewer ", held), District: "Wet"}) == nil {
+		held++
+	}
+	for n := range 3 {
+		if err := hold(Client{Name: fmt.Sprint("viewer ", n), District: "Dry"}); err != nil || held < 30 {
+			t.Errorf("beside %d of the crowd's answers, the other district's gets %v", held, err)
+		}
+	}
+}

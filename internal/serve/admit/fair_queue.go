@@ -26,8 +26,8 @@ type fairQueue struct {
 	// fair is the queue's virtual time: what the district that last had a turn had used
 	// by then. One that has been idle starts from there, so idling earns no credit.
 	fair time.Duration
-
-	owed memoryLine
+	// longLine is the bytes at which a memoryLine is long.
+	longLine int64
 }
 
 // district is what the clients of one Client.District have and have used. Those of none count as one.
@@ -44,6 +44,9 @@ type district struct {
 	arrivals list.List
 	// fair is the virtual time among its clients.
 	fair time.Duration
+
+	bytes int64
+	owed  memoryLine
 }
 
 // due returns what the district will have used once its next request has had a turn. It must have one queued.
@@ -75,7 +78,7 @@ const few = 4
 const districtSeats = 7
 
 func newFairQueue(l Limits) fairQueue {
-	return fairQueue{seats: l.Seats, backlog: l.Backlog, owed: memoryLine{long: l.Bytes, first: make(chan struct{}, 1)}}
+	return fairQueue{seats: l.Seats, backlog: l.Backlog, longLine: l.Bytes}
 }
 
 func (l *fairQueue) enter(who Client) (*account, error) {
@@ -96,6 +99,7 @@ func (l *fairQueue) enter(who Client) (*account, error) {
 	}
 	if known < 0 {
 		l.districts, d.accounts = append(l.districts, d), map[string]*account{}
+		d.owed = memoryLine{long: l.longLine, first: make(chan struct{}, 1)}
 	}
 	d.accounts[who.Name] = a
 	a.requests++
@@ -135,7 +139,7 @@ func (l *fairQueue) charge(p *Permit, cost time.Duration) {
 
 // checkBacklog lets a request add to its district's backlog only if its client asks for under half as much as the average one there.
 func (l *fairQueue) checkBacklog(a *account, cost time.Duration) error {
-	if l.owed.turnsAway(cost) {
+	if a.district.owed.turnsAway(cost) {
 		return ErrBusy
 	}
 	oldest := a.district.arrivals.Front()

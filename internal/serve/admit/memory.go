@@ -55,8 +55,11 @@ func (m *memory) grow(p *Permit, bytes int64) bool {
 	// A large answer leaves room for small ones, and a client for others.
 	own := p.account.bytes - p.bytes
 	needed := m.withMargin(bytes) - p.bytes + own + m.keptFrom(p, bytes)
+	if d := p.account.district; d.name != "" { // and a district's crowd leaves room for other districts
+		needed += min(m.reserve, d.bytes-p.account.bytes)
+	}
 	if p.setAside == 0 && (!p.account.Duty || m.isLarge(bytes)) { // or large answers would take the room for the first in line as fast as it is made
-		needed += min(p.lane.owed.firstNeeds, 16*bytes)
+		needed += min(p.account.district.owed.firstNeeds, 16*bytes)
 	}
 	if needed > m.free && !m.makeRoom(p, needed) {
 		return false
@@ -87,6 +90,7 @@ func (m *memory) withMargin(bytes int64) int64 { return bytes + min(bytes, m.res
 func (m *memory) set(p *Permit, bytes int64) {
 	m.free -= bytes - p.bytes
 	p.account.bytes += bytes - p.bytes
+	p.account.district.bytes += bytes - p.bytes
 	if p.account.Duty {
 		m.onDuty += bytes - p.bytes
 	} else {

@@ -20,7 +20,7 @@ const (
 	lookForRoom = 2 * time.Millisecond
 )
 
-// memoryLine is the queries of one priority that wait for memory.
+// memoryLine is the queries of one priority and district that wait for memory.
 type memoryLine struct {
 	// These are sums. The line is long once its bytes are over long.
 	queries, bytes, long int64
@@ -51,7 +51,7 @@ func (p *Permit) AwaitMemory(ctx context.Context) bool {
 	if !p.owed() {
 		return false
 	}
-	g, line := p.gate, &p.lane.owed
+	g, line := p.gate, &p.account.district.owed
 	g.mu.Lock()
 	p.rest()
 	g.memory.set(p, 0)
@@ -81,7 +81,7 @@ func (p *Permit) awaitRoom(ctx context.Context, bytes int64) (found bool) {
 	g, since := p.gate, time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	p.setAside, p.lane.owed.firstNeeds = bytes, g.memory.withMargin(bytes)
+	p.setAside, p.account.district.owed.firstNeeds = bytes, g.memory.withMargin(bytes)
 	for found = g.memory.grow(p, bytes); !found && ctx.Err() == nil && time.Since(since) <= firstInLine*g.limits.Backlog; found = g.memory.grow(p, bytes) {
 		if g.memory.atWork() {
 			since = time.Now()
@@ -90,7 +90,7 @@ func (p *Permit) awaitRoom(ctx context.Context, bytes int64) (found bool) {
 		time.Sleep(lookForRoom)
 		g.mu.Lock()
 	}
-	p.lane.owed.firstNeeds = 0
+	p.account.district.owed.firstNeeds = 0
 	return found
 }
 

@@ -83,8 +83,8 @@ func TestAQueryDoesNotWaitLongForMemoryThatNobodyGivesUp(t *testing.T) {
 		if err := errors.Join(stream.Hold(800), query.Hold(200)); !errors.Is(err, ErrFull) {
 			t.Fatal(err)
 		}
-		if since := time.Now(); query.AwaitMemory(t.Context()) || time.Since(since) > time.Second || g.lanes[otherQueries].owed.bytes != 0 {
-			t.Errorf("it waited %v, and %d bytes are still owed", time.Since(since), g.lanes[otherQueries].owed.bytes)
+		if since := time.Now(); query.AwaitMemory(t.Context()) || time.Since(since) > time.Second || query.account.district.owed.bytes != 0 {
+			t.Errorf("it waited %v, and %d bytes are still owed", time.Since(since), query.account.district.owed.bytes)
 		}
 		stream.Leave()
 		query.Leave()
