@@ -37,4 +37,4 @@ linters:
       - linters: [forbidigo]
         path-except: internal/(proto|sensor|storage|ledger|alarm|shard|gateway|world/(attack|radiosim))/
       - linters: [forbidigo]
-        path: internal/(sensor/flash|alarm/webhook|gateway/(convoy|mirror))/
+        path: internal/(sensor/flash|alarm/webhook|gateway/convoy)/

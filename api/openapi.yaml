@@ -330,6 +330,12 @@ paths:
         - {$ref: "#/components/parameters/last"}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
+        - name: by
+          in: query
+          description: >-
+            Asks for the short form, which takes no window, `id` or `before`. It counts the open alarms by district, and lists only
+            the gravest of them: `limit`, or 20. Those that want an acknowledgement come first, and among equals the dangers.
+          schema: {type: string, enum: [district]}
         - {name: id, in: query, description: Only the alarm that has or includes this id., schema: {type: string}}
         - name: limit
           in: query
@@ -1363,6 +1369,16 @@ components:
         replicas: {type: integer}
         standbys: {type: array, items: {type: string}, description: "By shard, if there are any."}
         gateways: {type: array, items: {type: string}, description: By number.}
+    DistrictAlarms:
+      type: object
+      required: [district, subregions, open, unacknowledged, kinds]
+      properties:
+        district: {type: string, description: "Empty for the subregions that are in none, and for the alarms about control processes."}
+        subregions: {type: string, description: "Those of its subregions that were asked about, such as `0-249`."}
+        affected: {type: string, description: Those that an open alarm covers.}
+        open: {type: integer}
+        unacknowledged: {type: integer}
+        kinds: {type: object, additionalProperties: {type: integer}, description: "The open alarms, counted by kind."}
     DistrictStatus:
       type: object
       required: [district, subregions, nodes]
@@ -1564,6 +1580,7 @@ components:
       type: object
       required: [alarms]
       properties:
+        by_district: {type: array, items: {$ref: "#/components/schemas/DistrictAlarms"}, description: Only in the short form.}
         alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
         more: {$ref: "#/components/schemas/More"}
         unreachable: {$ref: "#/components/schemas/Unreachable"}

@@ -104,6 +104,8 @@ type Alarms struct {
 	Alarms []Alarm `json:"alarms"`
 	// More is set if this is a page, and not the last.
 	More *More `json:"more,omitempty"`
+	// ByDistrict is set in the short form, whose Alarms are only the gravest of those that are open.
+	ByDistrict []DistrictAlarms `json:"by_district,omitempty"`
 	Coverage
 }
 

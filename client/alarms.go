@@ -7,6 +7,13 @@ import (
 	"example.com/levee/api"
 )
 
+// AlarmsByDistrict counts each district's open alarms, and lists at most so many of the gravest: first those that want an acknowledgement.
+func (c *Client) AlarmsByDistrict(ctx context.Context, gravest int, subregions ...int) (*api.Alarms, error) {
+	params := (&api.Page{Limit: gravest}).AddTo(about(subregions))
+	params.Set("by", api.ByDistrict)
+	return get[api.Alarms](ctx, c, "/v1/alarms", subregions, params)
+}
+
 // Acknowledge acknowledges an alarm as it was listed. If it has spread or grown
 // since, it still wants an acknowledgement afterwards.
 func (c *Client) Acknowledge(ctx context.Context, shown api.Alarm, note api.Note) (*api.Action, error) {

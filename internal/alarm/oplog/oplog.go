@@ -1,4 +1,4 @@
-// Package oplog is the operator log: every shard's actions, once each and in order.
+// Package oplog is the operator log: some shards' actions, once each and in order.
 package oplog
 
 import (
@@ -70,19 +70,6 @@ func (l *Log) Len() int {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.entries[whole].Len()
-}
-
-// Remove undoes an Add.
-func (l *Log) Remove(shard int, a *api.Action) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	e, _ := l.entries[whole].Get(&entry{Action: a})
-	i := slices.Index(e.shards, shard)
-	if e.shards = slices.Delete(e.shards, i, i+1); len(e.shards) == 0 {
-		for _, part := range l.entries {
-			part.Delete(e)
-		}
-	}
 }
 
 // FirstTry returns the first entry of the request that an action repeats, or nil.
@@ -211,4 +198,17 @@ func (l *Log) repeats(q *Query, e *entry) bool {
 		return true
 	})
 	return !slices.Contains(api.WithoutRepeats(append(since, *e.Action)), *e.Action)
+}
+
+// OfEachLog returns the window and page that each of several logs must give, so that a Log of all their replies
+// selects what one of all their entries would. It fails for a query that Select would refuse.
+func (q Query) OfEachLog() (api.Window, *api.Page, error) {
+	if _, _, err := New().Select(q); err != nil || q.Page == nil {
+		return q.Window, nil, err
+	}
+	from, limit, _ := q.start()
+	if q.Page.Before != "" {
+		q.Window.To = from.at
+	}
+	return q.Window, &api.Page{Limit: limit + max(0, min(from.given, math.MaxInt32)) + 1}, nil // the last shows whether there are more
 }

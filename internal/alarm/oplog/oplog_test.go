@@ -20,9 +20,7 @@ func TestPagesAddUpToTheWholeLog(t *testing.T) {
 		for range number(60) {
 			e := &entry{&api.Action{At: api.Time(1 + number(6)), What: word(api.VerbNote, api.VerbRetire, api.VerbEnroll), Subject: word("a", "b"),
 				RequestID: word("", "x", "y"), Revision: uint64(number(1))}, []int{number(1)}}
-			if l.Add(e.shards[0], e.Action); number(5) == 5 {
-				l.Remove(e.shards[0], e.Action)
-			} else if q.covers(e) {
+			if l.Add(e.shards[0], e.Action); q.covers(e) {
 				records = append(records, e)
 			}
 		}

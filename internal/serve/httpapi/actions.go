@@ -11,7 +11,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
-	"example.com/levee/internal/alarm/oplog"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/keeper"
@@ -27,104 +26,6 @@ const (
 
 // confirmPatience is how long an action may take to reach two disks.
 const confirmPatience = 5 * time.Second
-
-func (s *Server) actions(c *call) error {
-	scope, only, err := s.listScope(c, "only")
-	if err != nil {
-		return err
-	}
-	found, show, end, err := s.findActions(c, scope, only)
-	if err != nil {
-		return err
-	}
-	return writeList(c, "actions", found, show, end)
-}
-
-// actionsIn is for a call that has been through reserveRecords.
-func (s *Server) actionsIn(c *call, subregions []int, window api.Window) *api.Actions {
-	found, show, end, _ := s.findActions(c, listScope{subregions: subregions, window: window, reserved: true}, "") // no such query is bad
-	log := &api.Actions{Coverage: end.Coverage}
-	for _, a := range found {
-		log.Actions = append(log.Actions, show(a))
-	}
-	return log
-}
-
-// findActions fails for a bad query, or one that is not admitted. show marks an action as pending, as it is while any shard has it so.
-func (s *Server) findActions(c *call, scope listScope, only string) (found []*api.Action, show func(*api.Action) api.Action, end listEnd, err error) {
-	doubted, asked := s.inSilentShards(c, scope.subregions), make([]bool, s.Plan.Shards())
-	for _, n := range scope.subregions {
-		asked[s.Plan.ShardOf(n)] = true
-	}
-	shards := s.shardsWithin(s.Plan.ShardSize, scope.subregions) // see shardsToFile
-	if scope.reserved {
-		shards = s.allShards() // as in collectRecords
-	}
-	for _, n := range s.collectFrom(c.Context(), c.client, shards, scope.window.From) {
-		if _, named := slices.BinarySearch(scope.subregions, n); named || !asked[s.Plan.ShardOf(n)] { // the others have notes
-			doubted = append(doubted, n)
-		}
-	}
-	end.Unreachable = s.mayLack(c, slices.Compact(slices.Sorted(slices.Values(doubted))))
-	log := s.operatorLog()
-	if !scope.reserved {
-		if err := c.admitSearch(scope.page, log.Len()); err != nil {
-			return nil, nil, end, err
-		}
-	}
-	found, end.More, err = log.Select(oplog.Query{Shards: func(shard int) bool { return asked[shard] }, Window: scope.window, Only: only, Page: scope.page})
-	if err != nil {
-		return nil, nil, end, badRequest(err)
-	}
-	pending := s.pendingActions()
-	return found, func(a *api.Action) api.Action {
-		shown := *a
-		shown.Pending = slices.Contains(pending, shown)
-		return shown
-	}, end, err
-}
-
-// inSilentShards returns those of some subregions whose shards have a silent control process that may have confirmed a revision with another
-// shard's, while both were away from storage. It has an entry in the operator log. Two of one shard are noticed by that shard.
-func (s *Server) inSilentShards(c *call, asked []int) []int {
-	controls, begun := s.peers.states.all(), s.Plan.SubregionsAt(s.Now())
-	toCome := func(index int) bool { return s.Plan.Owned(index).First >= begun }
-	down := func(index int) bool { return controls[index].State == api.ControlIsDown && !toCome(index) }
-	shardsOf := func(silent func(index int) bool) map[int]bool {
-		unheard := s.andRefilled(slices.DeleteFunc(slices.Clone(s.peers.others()), func(index int) bool { return !silent(index) }))
-		unheard = slices.DeleteFunc(unheard, func(index int) bool { return index != s.Index && toCome(index) })
-		shards := map[int]bool{}
-		for _, a := range unheard {
-			if slices.ContainsFunc(unheard, func(b int) bool { return s.Plan.Serves(a) != s.Plan.Serves(b) && s.Plan.ConfirmTogether(a, b) }) {
-				shards[s.Plan.Serves(a)] = true
-			}
-		}
-		return shards
-	}
-	doubted := shardsOf(down)
-	if slices.ContainsFunc(asked, func(n int) bool { return doubted[s.Plan.ShardOf(n)] }) { // they may be back
-		ended := s.revisionSync.withEach(c.Context(), s.peers.othersThat(down))
-		doubted = shardsOf(func(index int) bool { return ended[index] != nil })
-	}
-	return slices.DeleteFunc(slices.Clone(asked), func(n int) bool { return !doubted[s.Plan.ShardOf(n)] })
-}
-
-// andRefilled adds to some silent processes, if there are any, those that may have lost their revisions, and so can tell as little.
-func (s *Server) andRefilled(silent []int) []int {
-	if len(silent) == 0 {
-		return nil
-	}
-	all := slices.Clone(silent)
-	for _, index := range s.peers.others() {
-		if s.peers.states.mayBeRefilled(index) && !slices.Contains(silent, index) {
-			all = append(all, index)
-		}
-	}
-	if s.Node.MayHaveLostRevisions() {
-		all = append(all, s.Index)
-	}
-	return all
-}
 
 // readNote is readChange for an action that goes in an office log. The twin is enough to check its token
 // with, since the action is withdrawn if that proves to have been revoked.
@@ -228,27 +129,17 @@ func recordEach[Place any](places []Place, record func(Place) (recorded, error))
 	return recorded{Unstored: slices.Contains(outcomes, recorded{Unstored: true})}, cmp.Or(failures...)
 }
 
+// alarmAction is an acknowledgement or a clear, which the process that took it has dated. Its subject is the alarm's id.
 type alarmAction struct {
-	Episode alarm.Episode
-	Action  api.Action
-	By      *revision.Bearer
+	Action api.Action
+	Shown  *api.Shown
+	By     *revision.Bearer
+	// Waited is how long ago the request came.
+	Waited time.Duration
 }
 
-var shardAlarmAction = shardCall[alarmAction, recorded]{"alarm-action", func(s *Server, c *call, in alarmAction) (recorded, error) {
-	if err := cmp.Or(s.owns(in.Episode.Subregion), s.refuseEnded(c, in.By), s.refuseOutside(in.By, in.Episode.Subregion)); err != nil {
-		return recorded{}, err
-	}
-	if !s.Node.Ready() && in.Action.What != api.VerbAck {
-		return recorded{}, s.notReady()
-	}
-	if verdict, _ := s.Node.Clock(s.Now()); c.clockTrouble != nil && verdict.Wrong() && in.Action.What != api.VerbAck {
-		return recorded{}, c.clockTrouble // a clear ends doubts, so its date matters
-	}
-	return s.record(c, &in.Action, func(now roster.Time, confirmed func()) error {
-		return s.Node.ActOnAlarm(now, in.Episode, in.Action, in.By, confirmed)
-	})
-}}
-
+// actOnAlarm checks the token and the date, and leaves the rest to the alarm's shard. So a flood can
+// be acknowledged by way of another shard while its own cannot tell the time.
 func actOnAlarm(what string) func(*Server, *call) error {
 	return func(s *Server, c *call) error {
 		var note api.AlarmNote
@@ -262,50 +153,83 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		if err != nil {
 			return err
 		}
-		var seenIn []int
-		if note.Shown != nil {
-			seenIn = note.Shown.Affected
+		subregion, wellFormed := api.SubregionOfAlarm(id)
+		if !wellFormed || subregion >= s.Plan.Subregions() {
+			return noSuchAlarm(id)
 		}
-		members, unreachable := s.collectAlarm(c, id, seenIn)
-		switch {
-		case len(members) == 0 && len(unreachable) > 0:
-			return problem(http.StatusServiceUnavailable, "alarm %q is not known here, and subregions %v are out of reach", id, api.Subregions(unreachable))
-		case len(members) == 0:
-			return problem(http.StatusNotFound, "there is no alarm %q: /v1/alarms and `levee alarms` list them", id)
-		}
-		var covered *api.Alarm
-		members = members.AsFirstTried(action)
-		question := keeper.About(s.Plan, members, action.At)
-		if note.Shown != nil {
-			members, err = asShown(members, what, *note.Shown)
-		} else if len(members) > 0 {
-			covered, err = asItIs(members, what)
-			members = members.Unsettled()
-		}
-		if err != nil {
-			return err
-		}
-		if err := s.refuseForeignAlarm(c.by, members); err != nil {
-			return err
-		}
-		if what == api.VerbAck {
-			if err := s.mayAcknowledge(members, came); err != nil {
-				return err
-			}
-		}
-		s.keep(&action, s.shardsWithin(0, recordedIn(members)), question, nil)
-		outcome, err := recordEach(members, func(e alarm.Episode) (recorded, error) {
-			return shardAlarmAction.on(s, c, s.Plan.ShardOf(e.Subregion), s.peers.patience+confirmPatience, alarmAction{e.ToAnswer(), action, c.by})
-		})
+		done, err := shardAlarmAction.on(s, c, s.Plan.ShardOf(subregion), 2*s.peers.patience+confirmPatience, alarmAction{action, note.Shown, c.by, s.Now().Sub(came)})
 		if err != nil {
 			return err
 		}
 		s.logAction(c, action)
-		logged := s.asLogged(action)
-		logged.AwaitsStorage = outcome.Unstored
-		logged.DateUnconfirmed = c.dateUnconfirmed
-		return c.writeJSON(http.StatusOK, &api.AlarmAction{Action: logged, Alarm: covered})
+		done.DateUnconfirmed = c.dateUnconfirmed
+		return c.writeJSON(http.StatusOK, &done)
 	}
+}
+
+func noSuchAlarm(id string) error {
+	return problem(http.StatusNotFound, "there is no alarm %q: /v1/alarms and `levee alarms` list them", id)
+}
+
+var shardAlarmAction = shardCall[alarmAction, api.AlarmAction]{"alarm-action", func(s *Server, c *call, in alarmAction) (done api.AlarmAction, err error) {
+	action, came := in.Action, s.Now().Add(-in.Waited)
+	if !s.Node.Ready() && action.What != api.VerbAck {
+		return done, s.notReady()
+	}
+	if verdict, _ := s.Node.Clock(s.Now()); c.clockTrouble != nil && verdict.Wrong() && action.What != api.VerbAck {
+		return done, c.clockTrouble // a clear ends doubts, so its date matters
+	}
+	members, err := s.findAlarm(c, action.Subject)
+	if err := cmp.Or(s.refuseEnded(c, in.By), err); err != nil {
+		return done, err
+	}
+	members = members.AsFirstTried(action)
+	question := keeper.About(s.Plan, members, action.At)
+	if in.Shown != nil {
+		members, err = asShown(members, action.What, *in.Shown)
+	} else if len(members) > 0 {
+		done.Alarm, err = asItIs(members, action.What)
+		members = members.Unsettled()
+	}
+	if err := cmp.Or(err, s.refuseForeignAlarm(in.By, members)); err != nil {
+		return done, err
+	}
+	if action.What == api.VerbAck {
+		if err := s.mayAcknowledge(members, came); err != nil {
+			return done, err
+		}
+	}
+	s.keep(&action, s.operatorLog().FirstTry(action), []int{s.shard}, question, nil)
+	outcome, err := recordEach(members, func(e alarm.Episode) (recorded, error) {
+		logged := action
+		return s.record(c, &logged, func(now roster.Time, confirmed func()) error {
+			return s.Node.ActOnAlarm(now, e.ToAnswer(), action, in.By, confirmed)
+		})
+	})
+	done.Action = s.asLogged(action)
+	done.AwaitsStorage = outcome.Unstored
+	return done, err
+}}
+
+// findAlarm returns the episodes of one of the shard's own, as its replicas have them now.
+func (s *Server) findAlarm(c *call, id string) (alarm.Incident, error) {
+	doubts := s.ownDoubts(s.lookFor(c.Context()))
+	switch members := s.Node.Alarms().Named(id); {
+	case len(members) > 0:
+		return members, nil
+	case doubts.Doubted != nil:
+		return nil, problem(http.StatusServiceUnavailable, "alarm %q is not known here, and subregions %v are out of reach", id, api.Subregions(doubts.Doubted))
+	}
+	return nil, noSuchAlarm(id)
+}
+
+// recordedIn returns the subregion of each of an incident's episodes.
+func recordedIn(incident alarm.Incident) []int {
+	subregions := make([]int, len(incident))
+	for i := range incident {
+		subregions[i] = incident[i].Subregion
+	}
+	return subregions
 }
 
 // refuseForeignAlarm is refuseOutside for an alarm. The troubles of a control process belong to no district.

@@ -18,7 +18,7 @@ var labelledPaths = []string{"/v1/readings", "/v1/readings/stream", "/v1/overvie
 func (r *route) labelled() bool { return slices.Contains(labelledPaths, r.path) }
 
 // shardLists are the calls between shards that another replica may answer better.
-var shardLists = []string{"nodes", "sensors", "maintenance", "records", "news", "evidence", "judged"}
+var shardLists = []string{"nodes", "sensors", "maintenance", "records", "actions", "news", "evidence", "judged"}
 
 // markDoubtful has the client try another replica, and keep this reply if none does better.
 func (c *call) markDoubtful(why api.Doubts) {

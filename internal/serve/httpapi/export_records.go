@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/export/tables"
 	"example.com/levee/internal/shard/control"
@@ -24,7 +23,7 @@ func (s *Server) exportRecords(c *call) error {
 	if piece.Issued < piece.To {
 		return tooSoon("it is only %v: ask again once the window has ended at %v", piece.Issued, piece.To)
 	}
-	if err := s.reserveRecords(c, subregions, window); err != nil {
+	if err := s.admitRecords(c); err != nil {
 		return err
 	}
 	// The reply's headers are not saved, so whatever they doubt must be in the piece.
@@ -46,26 +45,23 @@ func (s *Server) exportRecords(c *call) error {
 	}
 	piece.Issued -= api.Time(behind.Milliseconds())
 	piece.Expired = expiredIn(judged)
-	unreachable := s.mayLack(c, among(s.collectRecords(c.Context(), c.client), subregions))
-	q := alarm.Query{Window: window}
-	if len(subregions) < s.Plan.Subregions() {
-		q.Subregions = subregions
+	list, err := s.alarmsIn(c, subregions, window)
+	if err != nil {
+		return err
 	}
-	found, _, _ := s.alarmIndex().Select(q) // it has no cursor
-	list := make([]api.Alarm, len(found))
-	for i, l := range found {
-		list[i] = *l.Alarm()
+	log, err := s.actionsIn(c, subregions, window)
+	if err != nil {
+		return err
 	}
-	log := s.actionsIn(c, subregions, window)
 	if err := c.permit.Work(c.Context()); err != nil {
 		return err
 	}
-	alarms, errAlarms := tables.Alarms(list)
+	alarms, errAlarms := tables.Alarms(list.Alarms)
 	actions, errActions := tables.Actions(log.Actions)
 	if err := cmp.Or(errAlarms, errActions); err != nil {
 		return err
 	}
-	piece.Unreachable = slices.Compact(slices.Sorted(slices.Values(slices.Concat(piece.Unreachable, piece.Unjudged, unanswered, unreachable, log.Unreachable))))
+	piece.Unreachable = slices.Compact(slices.Sorted(slices.Values(slices.Concat(piece.Unreachable, piece.Unjudged, unanswered, list.Unreachable, log.Unreachable))))
 	return s.sendPiece(c, http.StatusOK, piece, "", alarms, actions)
 }
 

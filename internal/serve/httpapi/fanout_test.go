@@ -205,20 +205,20 @@ func TestAQueryThatAShardRefusesSpoilsNoOtherThatWaitsWithIt(t *testing.T) {
 func TestListsThatWaitTogetherShareARoundThatBeginsAfterThem(t *testing.T) {
 	t.Parallel()
 	w := newTapped(t, 4)
-	records := endpoint{3, shardPrefix + shardRecords.name}
+	records := endpoint{3, shardPrefix + shardActions.name}
 	release := w.hold(records)
 	var asking sync.WaitGroup
-	asking.Go(func() { must(w.client(0).Actions(t.Context())) })
+	asking.Go(func() { must(w.client(0).FindActions(t.Context(), api.ActionQuery{Page: &api.Page{Limit: 10}})) })
 	w.eventually("the shard has replied", func() bool { return w.count(records) == 1 })
 	must(w.client(3).ActOnSensor(t.Context(), deadSensor, "retire", api.Note{By: "ann"}))
 	for range 5 {
 		asking.Go(func() {
-			if list := must(w.client(0).Actions(t.Context())); len(list.Actions) != 1 {
+			if list := must(w.client(0).FindActions(t.Context(), api.ActionQuery{Page: &api.Page{Limit: 10}})); len(list.Actions) != 1 {
 				t.Errorf("a list that was asked for after the action has %+v", list)
 			}
 		})
 	}
-	w.eventually("they wait", func() bool { return w.servers[0].lists.records.Waiting() == 5 })
+	w.eventually("they wait", func() bool { return w.servers[0].lists.actions.Waiting() == 5 })
 	release()
 	if asking.Wait(); w.count(records) != 2 {
 		t.Errorf("the shard had %d requests", w.count(records))

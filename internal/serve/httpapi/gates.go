@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm"
-	"example.com/levee/internal/alarm/oplog"
 	"example.com/levee/internal/serve/admit"
 )
 
@@ -68,20 +66,12 @@ func (c *call) takeCore() error {
 // A report or an export takes about this much for each alarm or action in it.
 const recordBytes, recordCost = 2 << 10, 5 * time.Microsecond
 
-// reserveRecords admits a call that will copy all the alarms and actions of a window, and charges it for them until it ends.
-func (s *Server) reserveRecords(c *call, subregions []int, window api.Window) error {
-	if err := s.admit(c, queryCost+time.Duration(s.records.alarms.Len())*recordCost); err != nil {
+// admitRecords admits a call that will copy all the alarms and actions of a window. It is charged for them as it finds them.
+func (s *Server) admitRecords(c *call) error {
+	if err := s.admit(c, queryCost+time.Duration(s.Node.Alarms().Len())*recordCost); err != nil {
 		return err
 	}
-	s.collectRecords(c.Context(), c.client) // or other shards' might not be counted
-	defer c.permit.Rest()
-	if err := c.permit.Work(c.Context()); err != nil {
-		return err
-	}
-	// Neither query has a cursor, so neither can fail.
-	alarms, _, _ := s.alarmIndex().Select(alarm.Query{Subregions: subregions, Window: window})
-	actions, _, _ := s.operatorLog().Select(oplog.Query{Shards: func(int) bool { return true }, Window: window})
-	return c.permit.Keep(writerBytes + int64(len(alarms)+len(actions))*recordBytes)
+	return c.permit.Keep(writerBytes)
 }
 
 // writerBytes is about what a compressor or the writer of a table takes, however little it is given.

@@ -57,6 +57,7 @@ func (s *Server) watchNetwork(ctx context.Context) {
 			background.Go(func() { s.watchGateway(ctx, number) })
 		}
 	}
+	background.Go(func() { s.followOpenAlarms(ctx) })
 	background.Go(func() { s.seekReissues(ctx) })
 	for shard := range s.Plan.Shards() {
 		s.fan.Watch(shard)

@@ -58,7 +58,7 @@ func (c leveeCollector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value, append([]string{strconv.Itoa(s)}, labels...)...)
 	}
 	levels, ready, longStarted := map[int]int{}, c.s.Node.Ready(), c.s.Node.LongStarted()
-	for _, l := range c.s.alarmIndex().Open() {
+	for _, l := range c.s.Node.Alarms().Open() {
 		for _, e := range l.Incident {
 			levels[e.Subregion] = max(levels[e.Subregion], e.OpenLevel())
 		}

@@ -54,8 +54,8 @@ func (s *Server) keepableReadings(c *call, params url.Values, format string, che
 func (s *Server) ticketEra() uint64 { return uint64(s.Node.Revisions.State().Era) }
 
 // keepServed is keep for the answer in a ticket.
-func (s *Server) keepServed(a *api.Action, shards []int, answer kept.Served) {
-	if first := s.operatorLog().FirstTry(*a); first != nil {
+func (s *Server) keepServed(a, first *api.Action, shards []int, answer kept.Served) {
+	if first != nil {
 		a.Kept = first.Kept
 	} else {
 		s.keeper.KeepServed(a, shards, answer)

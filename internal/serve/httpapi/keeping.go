@@ -26,8 +26,8 @@ func (s *Server) newKeeper() *keeper.Keeper {
 }
 
 // keep has an answer kept with an action that is about to be recorded by some shards. A repeat gets that of its first try, since the decision was made then.
-func (s *Server) keep(a *api.Action, shards []int, q api.Query, shown *api.ShownAnswer) {
-	if first := s.operatorLog().FirstTry(*a); first != nil {
+func (s *Server) keep(a, first *api.Action, shards []int, q api.Query, shown *api.ShownAnswer) {
+	if first != nil {
 		a.Kept = first.Kept
 	} else {
 		s.keeper.Keep(a, shards, q, shown)

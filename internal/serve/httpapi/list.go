@@ -15,9 +15,12 @@ type listScope struct {
 	subregions []int
 	window     api.Window
 	page       *api.Page
-	// reserved is set if the call has been admitted for all that it selects.
-	reserved bool
+	// everyNote is for what is saved or signed, which must have the notes of any distance.
+	everyNote bool
 }
+
+// isShort reports whether each shard gives its page in one piece.
+func (scope listScope) isShort() bool { return scope.page != nil && scope.page.Limit <= listPiece }
 
 // listScope also returns the one parameter that is the path's own.
 func (s *Server) listScope(c *call, own string) (scope listScope, value string, err error) {

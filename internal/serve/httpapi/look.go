@@ -37,6 +37,11 @@ func (s *Server) lookFor(ctx context.Context) *control.Look {
 	return s.awaitLook(ctx, func() bool { return true })
 }
 
+// withLook returns a context that has one.
+func (s *Server) withLook(ctx context.Context) context.Context {
+	return context.WithValue(ctx, lookKey{}, s.lookFor(ctx))
+}
+
 // awaitLook also asks another question, so that the two share their round trips.
 func (s *Server) awaitLook(ctx context.Context, also func() bool) *control.Look {
 	look := s.Node.BeginLook(s.Now())

@@ -144,7 +144,7 @@ func (c shardCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	open := map[api.AlarmKind]float64{}
 	for _, l := range node.Alarms().Open() {
-		open[l.Alarm().Kind]++
+		open[l.Incident[0].Kind]++
 	}
 	for _, kind := range api.AlarmKinds {
 		gauge(alarmsDesc, open[kind], string(kind))

@@ -73,8 +73,9 @@ func (s *Server) note(c *call) error {
 	if err != nil {
 		return err
 	}
+	var first *api.Action
 	if action.RequestID != "" {
-		s.collectFrom(c.Context(), c.client, shards, 0) // for its first try, and an answer that was kept with that
+		first, _ = shardFirstTry.from(s, c, shards[0], s.peers.patience, action) // a shard that does not answer will not take the note either
 	}
 	switch {
 	case note.Keep != "" && note.Shown != nil, note.Ticket != "" && (note.Keep != "" || note.Shown != nil):
@@ -87,7 +88,7 @@ func (s *Server) note(c *call) error {
 		if err := s.refuseForeignAnswer(c.by, answer.Query()); err != nil {
 			return err
 		}
-		s.keepServed(&action, shards, answer)
+		s.keepServed(&action, first, shards, answer)
 	case note.Keep != "":
 		q, err := api.ParseCondition(note.Keep)
 		q.Subregions = subregions
@@ -97,7 +98,7 @@ func (s *Server) note(c *call) error {
 		if err != nil {
 			return problem(http.StatusBadRequest, "keep: %v. The note was not added", err)
 		}
-		s.keep(&action, shards, q, nil)
+		s.keep(&action, first, shards, q, nil)
 	case note.Shown != nil:
 		q, err := s.shownQuery(*note.Shown)
 		if err != nil {
@@ -106,7 +107,7 @@ func (s *Server) note(c *call) error {
 		if err := s.refuseForeignAnswer(c.by, q.Values().Encode()); err != nil {
 			return err
 		}
-		s.keep(&action, shards, q, &api.ShownAnswer{Label: note.Shown.Label, Had: note.Shown.Had})
+		s.keep(&action, first, shards, q, &api.ShownAnswer{Label: note.Shown.Label, Had: note.Shown.Had})
 	}
 	outcome, err := recordEach(shards, func(shard int) (recorded, error) {
 		return shardNote.on(s, c, shard, s.peers.patience+confirmPatience, noteAction{action, c.by, subregions})
@@ -114,7 +115,7 @@ func (s *Server) note(c *call) error {
 	if err != nil {
 		return err
 	}
-	action = s.asLogged(action)
+	action = s.asLogged(*cmp.Or(first, &action))
 	action.AwaitsStorage = outcome.Unstored
 	return s.confirm(c, action)
 }

@@ -59,7 +59,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 		"200 POST /v1/alarms/" + cheatAlarm + "/ack", "200 POST /v1/alarms/" + cheatAlarm + "/clear",
 		"200 POST /v1/sensors/1/retire", "200 POST /v1/sensors/1/enroll", "404 POST /v1/sensors/9999/enroll", "200 POST /v1/sensors/3/revoke",
 		"200 GET /v1/sensors?subregions=0&state=any", "200 GET /v1/actions", "200 GET /v1/alarms",
-		"200 GET /v1/servers", "200 GET /v1/status?by=district", "400 GET /v1/status?subregions=99", "200 GET /v1/maintenance?subregions=0-7", "200 GET /v1/settings", "200 GET /v1/webhook/secret", "501 GET /v1/backup",
+		"200 GET /v1/servers", "200 GET /v1/alarms?by=district&limit=3", "200 GET /v1/status?by=district", "400 GET /v1/status?subregions=99", "200 GET /v1/maintenance?subregions=0-7", "200 GET /v1/settings", "200 GET /v1/webhook/secret", "501 GET /v1/backup",
 		"501 POST /v1/backup/pieces {}", `400 POST /v1/backup/pieces {"known":"AA=="}`,
 		"200 GET /v1/series?kind=pressure&subregions=0,pump+house&last=1h&step=1m&above=85", "400 GET /v1/series?kind=pressure&last=1h&step=soon",
 		"200 GET /v1/latest?kind=pressure", "200 GET /v1/latest?kind=pressure&by=place&top=3&gaps=count", "409 GET /v1/latest?kind=pressure&format=csv&require=complete",
@@ -118,7 +118,7 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 	for _, value := range []any{
 		api.Answer{}, api.Change{}, api.Labeling{}, api.Question{}, api.Totals{},
 		api.Part{}, api.Gap{}, api.Pending{}, api.Reading{}, api.Overview{}, api.Summary{}, api.Evidence{}, api.Reply{},
-		api.Status{}, api.Servers{}, api.Gateway{}, api.DistrictStatus{}, api.Limits{}, api.Node{}, api.Alarms{}, api.More{}, api.Alarm{}, api.Sensors{}, api.Sensor{}, api.Actions{}, api.Action{}, api.Problem{},
+		api.Status{}, api.DistrictAlarms{}, api.Servers{}, api.Gateway{}, api.DistrictStatus{}, api.Limits{}, api.Node{}, api.Alarms{}, api.More{}, api.Alarm{}, api.Sensors{}, api.Sensor{}, api.Actions{}, api.Action{}, api.Problem{},
 		api.Token{}, api.Tokens{}, api.TokenRequest{}, api.NewToken{}, api.Revised{}, api.Revisions{},
 		api.BriefOverview{}, api.DistrictSummary{}, api.Map{}, api.Location{}, api.Latest{}, api.LatestPart{}, api.LastReading{}, api.Census{}, api.Place{},
 		api.Kept{}, api.KeptList{}, api.EntryCounts{}, api.KeepableAnswer{}, api.Keepable{},

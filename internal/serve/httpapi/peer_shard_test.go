@@ -174,11 +174,11 @@ func TestACrowdsCallsToAnotherShardHoldUpNeitherDutyNorActions(t *testing.T) {
 	defer crowd.Wait()
 	defer close(release)
 	for range connections + 50 {
-		crowd.Go(func() { _, _ = p.post(t.Context(), shardRecords.path(admit.Client{Name: "crowd"}), nil) })
+		crowd.Go(func() { _, _ = p.post(t.Context(), shardImport.path(admit.Client{Name: "crowd"}), nil) })
 	}
 	(&world{TB: t}).eventually("the crowd has every connection", func() bool { return held.Load() >= connections })
 	before := held.Load()
-	for _, path := range []string{shardRecords.path(admit.Client{Name: "ana", Duty: true}), shardPrefix + "alarm-action?" + onBehalfOf(admit.Client{Name: "ben"})} {
+	for _, path := range []string{shardImport.path(admit.Client{Name: "ana", Duty: true}), shardPrefix + "alarm-action?" + onBehalfOf(admit.Client{Name: "ben"})} {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		if _, err := p.post(ctx, path, nil); err != nil {
 			t.Errorf("%s waits behind %d calls: %v", path, before, err)

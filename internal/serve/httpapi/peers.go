@@ -12,10 +12,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/net/transport"
-	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -264,6 +262,9 @@ func (p *peers) near() []int {
 	})
 }
 
+// In a ring of up to allBeside shards, each is beside every other.
+const allBeside = 3
+
 // isBeside reports whether a shard is this process's own, or next to it in the ring of shards. It is not for a gateway.
 func (p *peers) isBeside(shard int) bool {
 	apart := max(shard-p.shard, p.shard-shard)
@@ -285,12 +286,6 @@ func (p *peers) addressOf(index int) string {
 		return servers[index]
 	}
 	return ""
-}
-
-// markedReply is an out for askShard that also takes whether the reply is degraded.
-type markedReply struct {
-	out      any
-	degraded *bool
 }
 
 // storageTrips is how many round trips to its storage nodes another shard may take over a call, beyond the patience.
@@ -320,16 +315,6 @@ func (p *peers) askShard(ctx context.Context, shard int, path string, patience t
 		p.log.Debug("shard did not answer", "shard", shard, "call", callName(path), "error", err)
 		return err
 	}
-	if marked, ok := out.(markedReply); ok {
-		out, *marked.degraded = marked.out, reply.Header.Get(api.DegradedHeader) != ""
-	}
-	return decodeReply(reply, out)
-}
-
-func decodeReply(reply *client.Reply, out any) error {
-	if _, binary := out.(binaryReply); binary {
-		return codec.DecodeOwn(reply.Body, out)
-	}
 	return client.Decode(reply.Body, out)
 }
 
@@ -343,7 +328,7 @@ func (p *peers) askProcess(ctx context.Context, index int, path string, in, out 
 	if err != nil {
 		return err
 	}
-	return decodeReply(reply, out)
+	return client.Decode(reply.Body, out)
 }
 
 // check finds out one process's state, and reports whether it answered at all.

@@ -31,15 +31,21 @@ func (s *Server) report(c *call) error {
 	if window.From >= window.To {
 		return earlyRefusal{problem(http.StatusBadRequest, "from (%v) must be before now (%v)", window.From, now)}
 	}
-	if err := s.reserveRecords(c, subregions, window); err != nil {
+	if err := s.admitRecords(c); err != nil {
 		return err
 	}
 	if err := c.permit.Keep(int64(len(subregions)) * chartBytes); err != nil {
 		return err
 	}
 	shift := handover.Shift{Plan: s.Plan, Window: window, Written: now, Subregions: subregions,
-		Alarms: s.alarmsAround(c, subregions, window), Actions: s.actionsIn(c, subregions, window), Rules: s.Node.Rules(),
+		Rules:   s.Node.Rules(),
 		Watches: s.watchesOver(c, subregions)}
+	if shift.Alarms, err = s.alarmsAround(c, subregions, window); err != nil {
+		return err
+	}
+	if shift.Actions, err = s.actionsIn(c, subregions, window); err != nil {
+		return err
+	}
 	shift.Kept = s.keptWith(c, shift.Actions.Actions)
 	q := api.Query{Kind: roster.Pressure.String(), Subregions: subregions, From: window.From, To: window.To}
 	shift.Series, err = s.seriesOf(c, api.SeriesQuery{Query: q})

@@ -131,8 +131,8 @@ var routes = []route{
 
 // privateRoutes are for other control processes, the console and Levee's developers.
 var privateRoutes = []route{
-	shardMissed.route(), shardRecords.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
-	shardNews.route(), shardNote.route(), shardAttended.route(), shardImport.route(), shardPollStorage.route(),
+	shardMissed.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
+	shardNote.route(), shardAttended.route(), shardImport.route(), shardPollStorage.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", keptPath, operator, false, (*Server).exchangeKept},
 	{"POST", storedPath, operator, false, (*Server).sayIfStored},

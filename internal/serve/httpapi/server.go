@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/levee/internal/alarm/oplog"
 	"example.com/levee/internal/alarm/webhook"
 	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/net/transport"
@@ -126,10 +127,11 @@ type Server struct {
 	// Tests lower these constants.
 	longFrom, pieceRows, mostToCut, maxEntries int
 	// life is a random id of this start of the process.
-	life    uint64
-	records *records
-	keeper  *keeper.Keeper
-	lists   sharedLists
+	life     uint64
+	ownLog   ownLog
+	lastOpen lastOpen
+	keeper   *keeper.Keeper
+	lists    sharedLists
 	// fan is how reads reach other shards, and questions are those that this one answers.
 	fan        *frames.Gateway
 	questions  map[string]question
@@ -155,7 +157,7 @@ func New(o Options) (*Server, error) {
 	}
 	s.questions = questions()
 	s.addShardMetrics()
-	s.records = s.newRecords()
+	s.ownLog.actions = oplog.New()
 	s.keeper = s.newKeeper()
 	s.webhook, err = s.newWebhook()
 	return s, err
@@ -185,9 +187,8 @@ func newServer(o Options, shard int, own ownShard) (*Server, error) {
 	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
 	s.fan = s.newGateway()
 	s.closing, s.close = context.WithCancel(context.Background())
-	s.lists.records.Run = askOnce[[]shardDoubts]
+	s.lists.alarms.Run, s.lists.actions.Run = askOnce[[]alarmsPage], askOnce[[]actionsPage]
 	s.lists.surveys.Run, s.lists.briefSurveys.Run = askOnce[survey], askOnce[survey]
-	s.lists.glances.Run, s.lists.farPatience = askOnce[error], farPatience
 	s.peers = newPeers(&s.Options, shard)
 	s.peers.shortOfCPU, s.peers.redialled = s.shedder.Shedding, s.fan.Redial
 	s.revisionSync = revisionSync{s.peers, o.Revisions, o.Wake}

@@ -15,7 +15,6 @@ import (
 	"example.com/levee/internal/gateway"
 	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/ledger/query"
-	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/serve/admit"
 )
@@ -53,23 +52,8 @@ func (op shardCall[In, Out]) route() route {
 		if err != nil {
 			return err
 		}
-		if out, ok := any(out).(binaryReply); ok {
-			return c.writeBinary(out)
-		}
 		return c.writeJSON(http.StatusOK, out)
 	}}
-}
-
-// binaryReply is sent as CBOR, and is too dense to be worth compressing.
-type binaryReply interface{ binary() }
-
-func (c *call) writeBinary(reply binaryReply) error {
-	body := codec.Encode(reply)
-	if err := c.permit.Hold(2 * int64(len(body))); err != nil {
-		return err
-	}
-	c.gzip = nil
-	return c.writeWhole(http.StatusOK, "application/cbor", body)
 }
 
 // answer is the call as a question.

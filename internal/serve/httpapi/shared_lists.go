@@ -15,17 +15,17 @@ import (
 
 // sharedLists are the rounds of the shards that every console needs each second.
 type sharedLists struct {
-	records               listLanes[[]shardDoubts]
+	alarms                listLanes[[]alarmsPage]
+	actions               listLanes[[]actionsPage]
 	surveys, briefSurveys listLanes[survey]
-	glances               listLanes[error]
-	// farPatience is the constant, which tests raise. They also set mostWait, which then stands for a round's longest wait.
-	farPatience, mostWait time.Duration
+	// mostWait, which tests set, stands for a round's longest wait.
+	mostWait time.Duration
 }
 
 // lane says which lists may share a round.
 type lane struct {
-	subregions string
-	duty       bool
+	question string
+	duty     bool
 }
 
 // A round waits for the one before it for up to waitPerShard for each of its shards, since that is what it saves, and never over longestWait.
@@ -34,12 +34,17 @@ const waitPerShard, longestWait = 2 * time.Millisecond, 50 * time.Millisecond
 type listLanes[Out any] = convoy.Lanes[lane, func(*call) Out, Out]
 
 // together has requests about the same subregions that wait together share one call of ask, made after the last of them arrived.
-func together[Out any](ctx context.Context, s *Server, lanes *listLanes[Out], who admit.Client, subregions api.Subregions, ask func(*call) Out) (none Out, _ error) {
+func together[Out any](ctx context.Context, s *Server, lanes *listLanes[Out], who admit.Client, subregions api.Subregions, ask func(*call) Out) (Out, error) {
+	return togetherFor(ctx, s, lanes, who, subregions.String(), subregions, ask)
+}
+
+// togetherFor is together for requests that must also have the same question.
+func togetherFor[Out any](ctx context.Context, s *Server, lanes *listLanes[Out], who admit.Client, question string, subregions []int, ask func(*call) Out) (none Out, _ error) {
 	if len(subregions) == 0 || s.ownsAll(subregions) {
 		return ask(errand(ctx, who)), nil
 	}
 	mostWait := cmp.Or(s.lists.mostWait, min(longestWait, waitPerShard*time.Duration(len(query.Split(s.Plan, subregions)))))
-	outs, err := lanes.Join(ctx, lane{subregions: subregions.String(), duty: who.Duty}, mostWait, ask)
+	outs, err := lanes.Join(ctx, lane{question: question, duty: who.Duty}, mostWait, ask)
 	if err != nil {
 		return none, err
 	}

@@ -26,14 +26,14 @@ func (s *Server) tooEarlyFor(r route) bool {
 		return false
 	}
 	// Halfway through a log, an alarm that is long over seems open, and takes in every later one nearby. This process's
-	// own list says that it may be wrong, but another shard would keep that alarm, and page it as its own.
+	// own list says that it may be wrong, but another shard would go on showing that alarm.
 	return !servedInSlowStart[r.path] || !s.servesSlowStart() || r.path == shardPrefix+"records" && s.Node.ReadingRecords()
 }
 
 // bearingOn returns those of some unreachable subregions that bear on a list of the alarms of others.
 // In a slow start that is all of them, since a half-read alarm can seem to have spread anywhere.
 func (s *Server) bearingOn(asked, unreachable []int) []int {
-	if !s.Node.Ready() {
+	if !s.isGateway() && !s.Node.Ready() {
 		return unreachable
 	}
 	return among(unreachable, asked)

@@ -35,11 +35,8 @@ func (s *Server) watchControls(ctx context.Context) {
 	var watchers sync.WaitGroup
 	defer s.peers.clients().close()
 	defer watchers.Wait()
-	for shard := range s.Plan.Shards() {
-		if s.peers.isBeside(shard) {
-			watchers.Go(func() { s.followRecords(ctx, shard) })
-		}
-	}
+	watchers.Go(func() { s.followRecords(ctx) })
+	watchers.Go(func() { s.followOpenAlarms(ctx) })
 	for stop := map[int]context.CancelFunc{}; ; {
 		wanted := s.controlsToWatch()
 		for _, index := range wanted {
@@ -73,7 +70,10 @@ func (s *Server) controlsToWatch() []int {
 	for s.Node.Ready() && furthest < shards-1 && s.unwatchedUpTo((s.shard+furthest)%shards) {
 		furthest++
 	}
-	alarmed := s.alarmedControls()
+	var alarmed []string
+	if s.Node.Ready() {
+		alarmed = s.alarmedControls()
+	}
 	return s.peers.othersThat(func(index int) bool {
 		shard := s.Plan.Serves(index)
 		return s.peers.alwaysWatches(index) || (shard-s.shard+shards)%shards <= furthest ||
@@ -83,9 +83,9 @@ func (s *Server) controlsToWatch() []int {
 
 // alarmedControls returns the names of the processes that have an open alarm in this shard.
 func (s *Server) alarmedControls() (names []string) {
-	for _, l := range s.records.alarms.Open() {
+	for _, l := range s.Node.Alarms().Open() {
 		for i := range l.Incident {
-			if e := &l.Incident[i]; e.Kind == api.ControlDown && e.Open() && s.Plan.ShardOf(e.Subregion) == s.shard {
+			if e := &l.Incident[i]; e.Kind == api.ControlDown && e.Open() {
 				for _, f := range e.Standing {
 					names = append(names, f.Process)
 				}

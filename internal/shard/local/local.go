@@ -3,7 +3,6 @@
 package local
 
 import (
-	"fmt"
 	"sync"
 
 	"example.com/levee/internal/platform/disk"
@@ -40,6 +39,3 @@ func (n *Notes) Deliveries() Deliveries { return Deliveries{n} }
 
 // Attendance returns the record of when it was on duty.
 func (n *Notes) Attendance() *Attendance { return &Attendance{notes: n} }
-
-// Relayed returns its notes of one shard's alarms.
-func (n *Notes) Relayed(shard int) Relayed { return Relayed{n, fmt.Sprintf("Relayed/%d/", shard)} }
