@@ -1,9 +1,9 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 
@@ -17,43 +17,83 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "status",
 		Short:   "Show the watermark, and the processes that need attention",
-		Example: "  levee status\n  levee status --all\n  levee status --json",
+		Long:    "Shows the watermark, and the processes that need attention. More than 400 subregions are summed up by district.",
+		Example: "  levee status\n  levee status --district Zeeland\n  levee status --all\n  levee status --json",
 		Args:    cobra.NoArgs,
 	}
 	asJSON := addJSONFlag(cmd)
-	all := cmd.Flags().Bool("all", false, "list healthy nodes too")
+	all := cmd.Flags().Bool("all", false, "list every node, healthy ones too")
+	var places placesValue
+	places.add(cmd, "only the nodes of these")
 	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) error {
-		status, err := c.Status(cmd.Context())
+		subregions, err := places.resolve(cmd.Context(), c)
+		if err != nil {
+			return err
+		}
+		status, err := fetchStatus(cmd.Context(), c, subregions, *all || *asJSON || subregions != nil)
 		if err != nil {
 			return err
 		}
 		if *asJSON {
 			return printJSON(cmd, status)
 		}
-		out := cmd.OutOrStdout()
-		fmt.Fprintf(out, "watermark  %v (%.1f s ago, from control %d)\n", status.Watermark, float64(status.Now-status.Watermark)/1000, status.Control)
-		if status.Clock.Reason != "" {
-			fmt.Fprintf(out, "clock      %s\n", status.Clock.Reason)
+		defer warnOfRecoveryKey(cmd, cmd.Flag("dir").Value.String())
+		return printStatus(cmd.OutOrStdout(), status, *all)
+	})
+	return cmd
+}
+
+// fetchStatus returns the short form for a large network, unless the whole one is wanted.
+func fetchStatus(ctx context.Context, c *client.Client, subregions []int, whole bool) (*api.Status, error) {
+	if !whole {
+		if status, err := c.StatusByDistrict(ctx); err != nil || status.Subregions > mostListedWhole {
+			return status, err
 		}
-		fmt.Fprintf(out, "network    %s, %s, reporting since %v\n", count(status.Subregions, "subregion"), count(status.Sensors, "sensor"), status.Start)
-		for _, s := range status.Stretches {
+	}
+	return c.Status(ctx, subregions...)
+}
+
+func printStatus(out io.Writer, status *api.Status, all bool) error {
+	fmt.Fprintf(out, "watermark  %v (%.1f s ago, from %s)\n", status.Watermark, float64(status.Now-status.Watermark)/1000, giverOf(status))
+	if status.Clock.Reason != "" {
+		fmt.Fprintf(out, "clock      %s\n", status.Clock.Reason)
+	}
+	fmt.Fprintf(out, "network    %s, %s, reporting since %v\n", count(status.Subregions, "subregion"), count(status.Sensors, "sensor"), status.Start)
+	if status.ByDistrict != nil {
+		return printBriefStatus(out, status)
+	}
+	states := map[string]int{}
+	listed := map[int]bool{}
+	for _, n := range status.Nodes {
+		states[n.State]++
+		listed[n.Subregion] = true
+	}
+	for _, s := range status.Stretches {
+		if slices.ContainsFunc(s.Subregions, func(n int) bool { return listed[n] }) {
 			fmt.Fprintf(out, "stretch    %s: %s, km %v-%v\n", plain(s.Name), s.Subregions.Named(nil),
 				float64(slices.Min(s.Subregions))*status.Length/1000, float64(slices.Max(s.Subregions)+1)*status.Length/1000)
 		}
-		printControls(out, status)
-		printDropped(out, status.Nodes)
-		fmt.Fprintf(out, "storage    %s\n", nodeStates(status.Nodes))
-		printTroubles(out, status)
-		t := newTable(out, "STORAGE", "STATE", "COPIES", "AUDITED TO", "CHALLENGES", "DISK FREE", "VERSION", "REASON")
-		for _, n := range status.Nodes {
-			if *all || n.State != api.StateUp || n.Copies < min(3, status.Subregions) || n.DiskLow() {
-				t.row(n.Subregion, n.State, n.Copies, timeOrNever(&n.Audited), n.Challenges, diskFree(n.Vitals), n.Version, n.Reason)
-			}
+	}
+	printControls(out, status)
+	printGateways(out, status)
+	printDropped(out, status.Nodes)
+	fmt.Fprintf(out, "storage    %s\n", counted(states, api.StateUp))
+	printTroubles(out, status)
+	t := newTable(out, "STORAGE", "STATE", "COPIES", "AUDITED TO", "CHALLENGES", "DISK FREE", "VERSION", "REASON")
+	for _, n := range status.Nodes {
+		if all || n.State != api.StateUp || n.Copies < min(3, status.Subregions) || n.DiskLow() {
+			t.row(n.Subregion, n.State, n.Copies, timeOrNever(&n.Audited), n.Challenges, diskFree(n.Vitals), n.Version, n.Reason)
 		}
-		defer warnOfRecoveryKey(cmd, cmd.Flag("dir").Value.String())
-		return t.flush()
-	})
-	return cmd
+	}
+	return t.flush()
+}
+
+// giverOf names the process that has given a status.
+func giverOf(status *api.Status) string {
+	if status.Gateway != nil {
+		return fmt.Sprint("gateway ", *status.Gateway)
+	}
+	return fmt.Sprint("control ", status.Control)
 }
 
 func printControls(out io.Writer, status *api.Status) {
@@ -63,7 +103,9 @@ func printControls(out io.Writer, status *api.Status) {
 	for _, c := range unwell {
 		fmt.Fprintf(out, "           control %d is %s: %s\n", c.Control, c.State, plain(c.Reason))
 	}
-	fmt.Fprintf(out, "           control %d runs %s, with %s free\n", status.Control, plain(status.Version), diskFree(status.Vitals))
+	if status.Gateway == nil {
+		fmt.Fprintf(out, "           control %d runs %s, with %s free\n", status.Control, plain(status.Version), diskFree(status.Vitals))
+	}
 	printStandbys(out, status)
 	if w := status.Webhook; w != nil {
 		fmt.Fprintf(out, "webhook    %s waiting, %d refused\n", count(w.Waiting, "event"), w.Refused)
@@ -133,19 +175,6 @@ func diskFree(v api.Vitals) string {
 		return "unknown"
 	}
 	return fmt.Sprintf("%.2f GiB (%.0f%%)", float64(v.DiskFree)/(1<<30), 100*float64(v.DiskFree)/float64(v.DiskSize))
-}
-
-func nodeStates(nodes []api.Node) string {
-	counts := map[string]int{}
-	for _, n := range nodes {
-		counts[n.State]++
-	}
-	states := []string{fmt.Sprintf("%d of %d up", counts[api.StateUp], len(nodes))}
-	delete(counts, api.StateUp)
-	for _, state := range slices.Sorted(maps.Keys(counts)) {
-		states = append(states, fmt.Sprint(counts[state], " ", state))
-	}
-	return strings.Join(states, ", ")
 }
 
 func timeOrNever(t *api.Time) string {
