@@ -302,7 +302,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/subregions"}
         - {name: only, in: query, description: "`nodes` leaves `stretches` and `districts` empty. `own` does too, and asks no other process.", schema: {type: string, enum: [nodes, own]}}
-        - {name: by, in: query, description: "Asks for the short form, which sums the nodes up by district. Its `stretches` and `districts` are empty, and it lists only the nodes and control processes that need attention: at most 100 nodes.", schema: {type: string, enum: [district]}}
+        - {name: by, in: query, description: "Asks for the short form, which sums the nodes up by district. Its `stretches` and `districts` are empty, and it lists only the nodes and control processes that need attention: at most 100 nodes. With this or `only`, the nodes may be as they were half a second ago.", schema: {type: string, enum: [district]}}
         - {$ref: "#/components/parameters/district"}
       responses:
         "200":
@@ -335,6 +335,7 @@ paths:
           description: >-
             Asks for the short form, which takes no window, `id` or `before`. It counts the open alarms by district, and lists only
             the gravest of them: `limit`, or 20. Those that want an acknowledgement come first, and among equals the dangers.
+            It is for screens, and may lack what one replica has confirmed in the last moment.
           schema: {type: string, enum: [district]}
         - {name: id, in: query, description: Only the alarm that has or includes this id., schema: {type: string}}
         - name: limit

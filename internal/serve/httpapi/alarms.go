@@ -185,14 +185,17 @@ func (s *Server) alarmPages(c *call, scope listScope, id string, asked []int) (p
 		return q
 	}
 	others := slices.DeleteFunc(slices.Clone(asked), s.owned().Contains)
+	ask, lanes, key := shardAlarms, &s.lists.alarms, fmt.Sprint(api.Subregions(scope.subregions), c.URL.RawQuery)
+	if scope.polled {
+		ask, lanes, key = shardOpenAlarms, &s.lists.polledAlarms, api.Subregions(scope.subregions).String()
+	}
 	if scope.isShort() {
-		key := fmt.Sprint(api.Subregions(scope.subregions), c.URL.RawQuery)
-		pages, err = togetherFor(c.Context(), s, &s.lists.alarms, c.client, key, others, func(c *call) []alarmsPage {
-			pages, _ := s.askForAlarms(c, others, queryFor) // it fails only for a later piece
+		pages, err = together(c.Context(), s, lanes, c.client, key, others, func(c *call) []alarmsPage {
+			pages, _ := s.askForAlarms(c, ask, others, queryFor) // it fails only for a later piece
 			return pages
 		})
 	} else {
-		pages, err = s.askForAlarms(c, others, queryFor)
+		pages, err = s.askForAlarms(c, ask, others, queryFor)
 	}
 	if err != nil || len(others) == len(asked) {
 		return pages, err
@@ -209,7 +212,7 @@ func (s *Server) alarmPages(c *call, scope listScope, id string, asked []int) (p
 }
 
 // askForAlarms asks other shards. It reads a long page a piece at a time, and charges the call for the later pieces.
-func (s *Server) askForAlarms(c *call, subregions []int, queryFor func(shard int) alarmsQuery) (pages []alarmsPage, err error) {
+func (s *Server) askForAlarms(c *call, ask shardCall[alarmsQuery, alarmsPage], subregions []int, queryFor func(shard int) alarmsQuery) (pages []alarmsPage, err error) {
 	known := s.lastOpen.all()
 	firstPiece := func(some []int) alarmsQuery {
 		shard := s.Plan.ShardOf(some[0])
@@ -217,7 +220,7 @@ func (s *Server) askForAlarms(c *call, subregions []int, queryFor func(shard int
 		q.Page, q.Had = pieceOf(q.Page, 0, nil), known[shard].stamp
 		return q
 	}
-	for _, sh := range shardAlarms.across(s, c, subregions, s.peers.patience, firstPiece) {
+	for _, sh := range ask.across(s, c, subregions, s.peers.patience, firstPiece) {
 		q, page := queryFor(sh.Shard), sh.out
 		if sh.err != nil || !known[sh.Shard].fillIn(page.Entries) {
 			pages = append(pages, alarmsPage{recordDoubts: recordDoubts{Doubted: s.subregionsOf(sh.Shard)}, Entries: known[sh.Shard].matching(q)})
@@ -228,7 +231,7 @@ func (s *Server) askForAlarms(c *call, subregions []int, queryFor func(shard int
 				return nil, err
 			}
 			q.Page = pieceOf(wanted, had, page.More)
-			next, err := shardAlarms.from(s, c, sh.Shard, s.peers.patience, q)
+			next, err := ask.from(s, c, sh.Shard, s.peers.patience, q)
 			if err != nil {
 				page.Doubted = s.subregionsOf(sh.Shard)
 				break

@@ -25,7 +25,7 @@ func (s *Server) briefAlarms(c *call) error {
 	if err != nil {
 		return err
 	}
-	found, end, err := s.findAlarms(c, listScope{subregions: subregions, page: new(api.Page)}, "")
+	found, end, err := s.findAlarms(c, listScope{subregions: subregions, page: new(api.Page), polled: true}, "")
 	if err != nil {
 		return err
 	}

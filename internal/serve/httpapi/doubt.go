@@ -18,7 +18,7 @@ var labelledPaths = []string{"/v1/readings", "/v1/readings/stream", "/v1/overvie
 func (r *route) labelled() bool { return slices.Contains(labelledPaths, r.path) }
 
 // shardLists are the calls between shards that another replica may answer better.
-var shardLists = []string{"nodes", "sensors", "maintenance", "records", "actions", "news", "evidence", "judged"}
+var shardLists = []string{"nodes", "polled-nodes", "sensors", "maintenance", "records", "actions", "news", "evidence", "judged"}
 
 // markDoubtful has the client try another replica, and keep this reply if none does better.
 func (c *call) markDoubtful(why api.Doubts) {
@@ -41,9 +41,9 @@ func (s *Server) markIfBehind(c *call, r route) {
 	if s.Node.DiskStalled() {
 		c.markDoubtful(0)
 	}
-	// News is asked for again and again, so what one reply lacks comes with the next.
+	// These two are asked for again and again, so what one reply lacks comes with the next.
 	cutOff := s.Node.MayBeBehind()
-	awake := cutOff || name == "news" || s.catchUpFor(c)
+	awake := cutOff || name == "news" || name == "polled-nodes" || s.catchUpFor(c)
 	switch {
 	case cutOff, s.Node.MayBeBehind(): // the wait may have shown it
 		c.markDoubtful(api.CutOff)

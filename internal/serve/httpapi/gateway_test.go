@@ -260,7 +260,7 @@ func TestAShortStatusNamesWhatIsNotWellAndStaysShort(t *testing.T) {
 	var status *api.Status
 	w.eventually("the dead shard shows", func() bool {
 		status = must(w.viaGateway(0, viewerToken).StatusByDistrict(t.Context()))
-		return status.ControlStates[api.ControlIsDown] == 2
+		return status.ControlStates[api.ControlIsDown] == 2 && status.ByDistrict[1].Unwell != ""
 	})
 	west, east, rest := status.ByDistrict[0], status.ByDistrict[1], status.ByDistrict[2]
 	if west.Subregions != "0-23" || west.Unwell != "0-7" || west.Nodes[api.StateUnknown] != 8 || east.Nodes[api.StateDown] != 1 ||

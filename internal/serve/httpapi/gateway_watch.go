@@ -52,7 +52,7 @@ func (s *Server) watchNetwork(ctx context.Context) {
 	var background sync.WaitGroup
 	defer s.peers.clients().close()
 	defer background.Wait()
-	for number := range s.peers.clients().gateways {
+	for number := range s.peers.clients().config.Gateways {
 		if gatewayIndex(number) != s.Index {
 			background.Go(func() { s.watchGateway(ctx, number) })
 		}
@@ -84,7 +84,7 @@ func (s *Server) watchNetwork(ctx context.Context) {
 
 func (s *Server) watchGateway(ctx context.Context, number int) {
 	for ctx.Err() == nil {
-		s.peers.gatewayStates.ask(ctx, s.peers.clients().gateways[number], number, s.peers.patience)
+		s.peers.gatewayStates.ask(ctx, s.peers.clients().of(gatewayIndex(number)), number, s.peers.patience)
 		select {
 		case <-ctx.Done():
 		case <-bell.Next(askReplicaEvery):

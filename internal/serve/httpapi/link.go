@@ -35,11 +35,11 @@ func (s *Server) dialLink(ctx context.Context, control int, down io.Reader) (io.
 	if s.Node != nil && control == s.Index {
 		return frames.Loop(ctx, shardEnd{s}, down), nil
 	}
-	known := s.peers.clients().byIndex
-	if control >= len(known) || known[control] == nil {
+	known := s.peers.clients()
+	if !known.knows(control) {
 		return nil, errors.New("its address is not known")
 	}
-	return known[control].Duplex(ctx, linkPath, down)
+	return known.of(control).Duplex(ctx, linkPath, down)
 }
 
 // serveLink serves another process's core, until the link breaks or that process's token has ended.

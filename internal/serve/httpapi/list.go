@@ -17,6 +17,8 @@ type listScope struct {
 	page       *api.Page
 	// everyNote is for what is saved or signed, which must have the notes of any distance.
 	everyNote bool
+	// polled is for a screen that asks again and again. Another shard then answers without waiting for a word from its replicas.
+	polled bool
 }
 
 // isShort reports whether each shard gives its page in one piece.

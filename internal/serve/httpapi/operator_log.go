@@ -117,7 +117,7 @@ func (s *Server) actionPages(c *call, scope listScope, shards []int, queryFor fu
 	others := s.subregionsOf(without(shards, []int{s.shard})...)
 	if page := queryFor(shards[0]).Page; page != nil && page.Limit <= listPiece {
 		key := fmt.Sprint(api.Subregions(scope.subregions), c.URL.RawQuery)
-		pages, err = togetherFor(c.Context(), s, &s.lists.actions, c.client, key, others, func(c *call) []actionsPage {
+		pages, err = together(c.Context(), s, &s.lists.actions, c.client, key, others, func(c *call) []actionsPage {
 			pages, _ := s.askForActions(c, others, queryFor) // it fails only for a later piece
 			return pages
 		})

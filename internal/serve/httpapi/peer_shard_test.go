@@ -104,7 +104,7 @@ func TestAShardBehindASlowBackhaulIsWaitedForFromTheFirstCall(t *testing.T) {
 	defer other.Close()
 	w := newWorld(t, 0, func(o *Options) { o.Controls = slices.Repeat([]string{other.URL}, 4) })
 	p := w.servers[0].peers
-	p.patience, p.clients().byShard[1].patience = patience, patience
+	p.patience, p.clients().shard(1).patience = patience, patience
 	if err := p.askShard(t.Context(), 1, "/shard/nodes", patience, nil, new(struct{})); err != nil {
 		t.Error(err)
 	}

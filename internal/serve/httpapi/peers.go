@@ -67,19 +67,6 @@ func newPeers(o *Options, shard int) *peers {
 	return p
 }
 
-// clients suit one state of the revisions. A move or a rekey has them all made anew.
-type clients struct {
-	// config is what they were made from, for all processes.
-	config client.Config
-	epoch  int
-	// byShard is nil for the process's own. byIndex has one for each whose address is known, and nil for one that has been removed.
-	byShard []*peerShard
-	byIndex []*client.Client
-	// gateways has one for each, by number. toGateways asks whichever answers, and is nil if there are none.
-	gateways   []*client.Client
-	toGateways *client.Client
-}
-
 func (p *peers) clients() *clients { return p.current.Load() }
 
 // redial makes the clients, unless those in use still suit the revisions.
@@ -116,119 +103,10 @@ func (p *peers) redial(state *revision.State) error {
 	return nil
 }
 
-func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err error) {
-	if p.identity != nil {
-		config.Token, err = p.identity.Token(epoch)
-		if err != nil {
-			return nil, err
-		}
-	}
-	most, addresses := p.poolSize(), slices.Concat(config.Servers, config.Gateways)
-	// dial takes places among the addresses.
-	dial := func(patience time.Duration, most int, indexes ...int) (*client.Client, error) {
-		some := client.Config{Token: config.Token, CA: config.CA, Era: config.Era, Patience: patience, NoProxy: true, MaxConnections: most}
-		for _, i := range indexes {
-			some.Servers = append(some.Servers, addresses[i])
-			if p.certified {
-				some.Generations = append(some.Generations, config.Generations[i])
-			}
-		}
-		return client.New(some)
-	}
-	all := &clients{config: config, epoch: epoch, byShard: make([]*peerShard, p.plan.Shards()), byIndex: make([]*client.Client, len(config.Servers))}
-	for i := range all.byIndex {
-		if !p.plan.HasControl(i) {
-			continue
-		}
-		all.byIndex[i], err = dial(0, most, i)
-		if err != nil {
-			return nil, err
-		}
-	}
-	for shard := range all.byShard {
-		if shard == p.shard {
-			continue
-		}
-		// Each replica prefers its opposite number, which spreads the load.
-		var replicas []int
-		for r := range p.plan.Replicas {
-			replicas = append(replicas, p.plan.ReplicasOf(shard)[(p.site+r)%p.plan.Replicas])
-		}
-		if standby, found := p.plan.StandbyOf(shard); found {
-			replicas = append(replicas, standby)
-		}
-		other := &peerShard{patience: p.patience, crowdedFrom: most / 2, shortOfCPU: p.shortOfCPU}
-		for _, c := range []**client.Client{&other.client, &other.spare} {
-			if *c, err = dial(p.plan.Deadline+25*time.Millisecond, most, replicas...); err != nil {
-				return nil, err
-			}
-		}
-		all.byShard[shard] = other
-		for _, i := range replicas {
-			all.byShard[shard].replicas = append(all.byShard[shard].replicas, all.byIndex[i])
-		}
-	}
-	var preferred []int
-	for _, number := range p.gatewaysInOrder(len(config.Gateways)) {
-		preferred = append(preferred, len(config.Servers)+number)
-	}
-	all.gateways = make([]*client.Client, len(config.Gateways))
-	for number := range all.gateways {
-		if all.gateways[number], err = dial(0, most, len(config.Servers)+number); err != nil {
-			return nil, err
-		}
-	}
-	if len(preferred) > 0 {
-		all.toGateways, err = dial(p.patience, max(most, p.files/(4*len(preferred))), preferred...)
-	}
-	return all, err
-}
-
-// gatewaysInOrder returns their numbers, with those of this process's site first. Shards begin with different ones.
-func (p *peers) gatewaysInOrder(gateways int) (numbers []int) {
-	var far []int
-	for i := range gateways {
-		if number := (i + max(0, p.shard)*p.plan.Replicas) % gateways; number%p.plan.Replicas == p.site {
-			numbers = append(numbers, number)
-		} else {
-			far = append(far, number)
-		}
-	}
-	return append(numbers, far...)
-}
-
-// of returns the client of a control process, or by its gatewayIndex that of a gateway.
-func (all *clients) of(index int) *client.Client {
-	if index < 0 {
-		return all.gateways[gatewayIndex(index)]
-	}
-	return all.byIndex[index]
-}
-
-// poolSize shares the files among the pools, so that no crowd of wide requests can take those that the store needs.
-func (p *peers) poolSize() int {
-	const poolsEach, least, most = 3, 2, 1024 // a process has its own client, and its shard's two
-	return min(max(p.files/(poolsEach*p.plan.Controls()), least), most)
-}
-
-func (all *clients) close() {
-	for _, c := range slices.Concat(all.byIndex, all.gateways, []*client.Client{all.toGateways}) {
-		if c != nil {
-			c.Close()
-		}
-	}
-	for _, shard := range all.byShard {
-		if shard != nil {
-			shard.client.Close()
-			shard.spare.Close()
-		}
-	}
-}
-
 // others returns the indexes of the other processes whose addresses are known.
 func (p *peers) others() (indexes []int) {
-	for index := range p.clients().byIndex {
-		if index != p.index && p.plan.HasControl(index) {
+	for index := range p.plan.Controls() {
+		if index != p.index && p.clients().knows(index) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -293,7 +171,7 @@ const storageTrips = 3
 
 // askShard posts in to whichever replica of another shard answers, and decodes the reply into out.
 func (p *peers) askShard(ctx context.Context, shard int, path string, patience time.Duration, in, out any) error {
-	other := p.clients().byShard[shard]
+	other := p.clients().shard(shard)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer time.AfterFunc(patience, func() {
@@ -333,5 +211,5 @@ func (p *peers) askProcess(ctx context.Context, index int, path string, in, out 
 
 // check finds out one process's state, and reports whether it answered at all.
 func (p *peers) check(ctx context.Context, index int) bool {
-	return p.states.ask(ctx, p.clients().byIndex[index], index, p.patience)
+	return p.states.ask(ctx, p.clients().of(index), index, p.patience)
 }

@@ -24,20 +24,21 @@ type question func(s *Server, c *call, body []byte) ([]byte, error)
 // questions returns each kind by its name.
 func questions() map[string]question {
 	return map[string]question{
-		join.AnswerKind:       answerShare,
-		join.OfferKind:        offerWatermark,
-		join.TrendsKind:       answerTrends,
-		join.RowsKind:         answerRows,
-		shardAlarms.name:      shardAlarms.answer,
-		shardOpenAlarms.name:  shardOpenAlarms.answer,
-		shardActions.name:     shardActions.answer,
-		shardFirstTry.name:    shardFirstTry.answer,
-		shardSurvey.name:      shardSurvey.answer,
-		shardSensors.name:     shardSensors.answer,
-		shardMaintenance.name: shardMaintenance.answer,
-		shardEvidence.name:    shardEvidence.answer,
-		shardJudged.name:      shardJudged.answer,
-		shardProof.name:       shardProof.answer,
+		join.AnswerKind:        answerShare,
+		join.OfferKind:         offerWatermark,
+		join.TrendsKind:        answerTrends,
+		join.RowsKind:          answerRows,
+		shardAlarms.name:       shardAlarms.answer,
+		shardOpenAlarms.name:   shardOpenAlarms.answer,
+		shardActions.name:      shardActions.answer,
+		shardFirstTry.name:     shardFirstTry.answer,
+		shardPolledSurvey.name: shardPolledSurvey.answer,
+		shardSurvey.name:       shardSurvey.answer,
+		shardSensors.name:      shardSensors.answer,
+		shardMaintenance.name:  shardMaintenance.answer,
+		shardEvidence.name:     shardEvidence.answer,
+		shardJudged.name:       shardJudged.answer,
+		shardProof.name:        shardProof.answer,
 	}
 }
 

@@ -120,7 +120,7 @@ func (r revisionSync) anySays(ctx context.Context, others []int, test func(their
 func (r revisionSync) withAll(ctx context.Context) (unreached []int) {
 	var telling sync.WaitGroup
 	defer telling.Wait()
-	for number := range r.peers.clients().gateways {
+	for number := range r.peers.clients().config.Gateways {
 		telling.Go(func() { _, _ = r.with(ctx, gatewayIndex(number)) }) // one that is missed sees it in a pulse
 	}
 	return r.withEvery(ctx, r.peers.others())

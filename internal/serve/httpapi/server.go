@@ -187,8 +187,7 @@ func newServer(o Options, shard int, own ownShard) (*Server, error) {
 	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
 	s.fan = s.newGateway()
 	s.closing, s.close = context.WithCancel(context.Background())
-	s.lists.alarms.Run, s.lists.actions.Run = askOnce[[]alarmsPage], askOnce[[]actionsPage]
-	s.lists.surveys.Run, s.lists.briefSurveys.Run = askOnce[survey], askOnce[survey]
+	s.lists.begin()
 	s.peers = newPeers(&s.Options, shard)
 	s.peers.shortOfCPU, s.peers.redialled = s.shedder.Shedding, s.fan.Redial
 	s.revisionSync = revisionSync{s.peers, o.Revisions, o.Wake}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/api"
 	"example.com/levee/internal/gateway/convoy"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/message"
@@ -15,11 +14,19 @@ import (
 
 // sharedLists are the rounds of the shards that every console needs each second.
 type sharedLists struct {
-	alarms                listLanes[[]alarmsPage]
-	actions               listLanes[[]actionsPage]
-	surveys, briefSurveys listLanes[survey]
+	alarms, polledAlarms   listLanes[[]alarmsPage]
+	actions                listLanes[[]actionsPage]
+	surveys, polledSurveys listLanes[survey]
+	polledNodes            polledNodes
 	// mostWait, which tests set, stands for a round's longest wait.
 	mostWait time.Duration
+}
+
+// begin sets what each lane does. Those of polls pause between their rounds, so that a shard has few however many screens there are.
+func (l *sharedLists) begin() {
+	l.alarms.Run, l.actions.Run, l.surveys.Run = askOnce[[]alarmsPage], askOnce[[]actionsPage], askOnce[survey]
+	l.polledAlarms.Run, l.polledSurveys.Run = askOnce[[]alarmsPage], askOnce[survey]
+	l.polledAlarms.Rests, l.polledSurveys.Rests = true, true
 }
 
 // lane says which lists may share a round.
@@ -33,13 +40,8 @@ const waitPerShard, longestWait = 2 * time.Millisecond, 50 * time.Millisecond
 
 type listLanes[Out any] = convoy.Lanes[lane, func(*call) Out, Out]
 
-// together has requests about the same subregions that wait together share one call of ask, made after the last of them arrived.
-func together[Out any](ctx context.Context, s *Server, lanes *listLanes[Out], who admit.Client, subregions api.Subregions, ask func(*call) Out) (Out, error) {
-	return togetherFor(ctx, s, lanes, who, subregions.String(), subregions, ask)
-}
-
-// togetherFor is together for requests that must also have the same question.
-func togetherFor[Out any](ctx context.Context, s *Server, lanes *listLanes[Out], who admit.Client, question string, subregions []int, ask func(*call) Out) (none Out, _ error) {
+// together has requests with the same question, about some subregions, that wait together share one call of ask, made after the last of them arrived.
+func together[Out any](ctx context.Context, s *Server, lanes *listLanes[Out], who admit.Client, question string, subregions []int, ask func(*call) Out) (none Out, _ error) {
 	if len(subregions) == 0 || s.ownsAll(subregions) {
 		return ask(errand(ctx, who)), nil
 	}

@@ -16,7 +16,7 @@ const consoleStatusPath = "/console/status"
 
 var servedInSlowStart = map[string]bool{
 	"/v1/alarms": true, "/v1/alarms/{id}/ack": true, consoleStatusPath: true,
-	shardPrefix + "records": true, shardPrefix + "alarm-action": true,
+	shardPrefix + "records": true, shardPrefix + "news": true, shardPrefix + "alarm-action": true,
 }
 
 // tooEarlyFor reports whether a route must wait until the process has caught up. A proxy reads only the status, so a list
@@ -27,7 +27,8 @@ func (s *Server) tooEarlyFor(r route) bool {
 	}
 	// Halfway through a log, an alarm that is long over seems open, and takes in every later one nearby. This process's
 	// own list says that it may be wrong, but another shard would go on showing that alarm.
-	return !servedInSlowStart[r.path] || !s.servesSlowStart() || r.path == shardPrefix+"records" && s.Node.ReadingRecords()
+	forAnother := r.path == shardPrefix+"records" || r.path == shardPrefix+"news"
+	return !servedInSlowStart[r.path] || !s.servesSlowStart() || forAnother && s.Node.ReadingRecords()
 }
 
 // bearingOn returns those of some unreachable subregions that bear on a list of the alarms of others.

@@ -27,7 +27,7 @@ func (s *Server) status(c *call) error {
 	if subregions, err = s.narrowStatus(params, subregions); err != nil {
 		return err
 	}
-	found, err := s.surveyOf(c, surveyQuery{subregions, brief})
+	found, err := s.surveyOf(c, surveyQuery{subregions, brief, brief || params.Has("only")})
 	if err != nil {
 		return err
 	} else if found.Behind {

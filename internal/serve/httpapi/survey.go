@@ -8,6 +8,8 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/client"
@@ -18,9 +20,10 @@ import (
 // So nobody has to watch the whole network in order to show it.
 
 // surveyQuery names some subregions. With Brief, only their nodes that need attention are listed.
+// Polled is for a screen that asks again and again. It takes what a shard has looked up within pollsShare, and waits for no replica.
 type surveyQuery struct {
-	Subregions []int
-	Brief      bool
+	Subregions    []int
+	Brief, Polled bool
 }
 
 // survey is the state of some subregions' nodes, and of their shards' control processes. Requests share it, so none may change it.
@@ -34,35 +37,65 @@ type survey struct {
 	Behind bool
 }
 
-var shardSurvey = shardCall[surveyQuery, survey]{"nodes", func(s *Server, _ *call, q surveyQuery) (survey, error) {
-	nodes := slices.DeleteFunc(s.Node.Nodes(s.Now()), func(n api.Node) bool {
-		_, asked := slices.BinarySearch(q.Subregions, n.Subregion)
-		return !asked
-	})
-	for i := range nodes {
-		nodes[i].Vitals = s.storageVitals(nodes[i].Subregion)
+var (
+	shardSurvey       = shardCall[surveyQuery, survey]{"nodes", surveyShard}
+	shardPolledSurvey = shardCall[surveyQuery, survey]{"polled-nodes", surveyShard}
+)
+
+// pollsShare is for how long one look at a shard's nodes, which takes its lock, serves all polls.
+const pollsShare = 500 * time.Millisecond
+
+// polledNodes is the last such look.
+type polledNodes struct {
+	mu    sync.Mutex
+	at    time.Time
+	nodes []api.Node
+}
+
+// ownNodes returns the shard's. The caller must not change them.
+func (s *Server) ownNodes(polled bool) []api.Node {
+	last := &s.lists.polledNodes
+	last.mu.Lock()
+	defer last.mu.Unlock()
+	if !polled || time.Since(last.at) >= pollsShare {
+		last.at, last.nodes = time.Now(), s.Node.Nodes(s.Now())
+		for i := range last.nodes {
+			last.nodes[i].Vitals = s.storageVitals(last.nodes[i].Subregion)
+		}
 	}
-	if q.Brief {
-		nodes = slices.DeleteFunc(nodes, func(n api.Node) bool { return !n.NeedsAttention(s.Plan.Subregions()) })
+	return last.nodes
+}
+
+func surveyShard(s *Server, _ *call, q surveyQuery) (survey, error) {
+	var nodes []api.Node
+	for _, n := range s.ownNodes(q.Polled) {
+		if _, asked := slices.BinarySearch(q.Subregions, n.Subregion); asked && (!q.Brief || n.NeedsAttention(s.Plan.Subregions())) {
+			nodes = append(nodes, n)
+		}
 	}
 	controls := slices.DeleteFunc(s.controlStates(), func(c api.Control) bool { return c.Shard != s.shard })
 	return survey{Nodes: nodes, Controls: controls}, s.owns(q.Subregions...)
-}}
+}
 
 // surveyOf shares one round of the shards among the requests that wait together.
 func (s *Server) surveyOf(c *call, q surveyQuery) (survey, error) {
 	lanes := &s.lists.surveys
-	if q.Brief {
-		lanes = &s.lists.briefSurveys
+	if q.Polled {
+		lanes = &s.lists.polledSurveys
 	}
-	return together(c.Context(), s, lanes, c.client, q.Subregions, func(c *call) survey { return s.askForSurvey(c, q) })
+	question := fmt.Sprint(api.Subregions(q.Subregions), q.Brief)
+	return together(c.Context(), s, lanes, c.client, question, q.Subregions, func(c *call) survey { return s.askForSurvey(c, q) })
 }
 
 func (s *Server) askForSurvey(c *call, q surveyQuery) survey {
 	if !s.isGateway() && s.peers.clients().toGateways != nil && !s.isNear(q.Subregions) {
 		return s.askGatewayForSurvey(c, q)
 	}
-	shares, behind := shardSurvey.acrossNoting(s, c, q.Subregions, s.peers.patience, func(some []int) surveyQuery { return surveyQuery{some, q.Brief} })
+	ask := shardSurvey
+	if q.Polled {
+		ask = shardPolledSurvey
+	}
+	shares, behind := ask.acrossNoting(s, c, q.Subregions, s.peers.patience, func(some []int) surveyQuery { return surveyQuery{some, q.Brief, q.Polled} })
 	all := survey{Nodes: []api.Node{}, Behind: behind != nil}
 	for _, sh := range shares {
 		if sh.err != nil {
@@ -111,7 +144,7 @@ func (s *Server) askGatewayForSurvey(c *call, q surveyQuery) (found survey) {
 	for _, share := range query.Split(s.Plan, q.Subregions) {
 		part := s.unsurveyed(share, "no gateway answered", api.ControlUnknown)
 		if s.peers.isBeside(share.Shard) {
-			part = s.askForSurvey(c, surveyQuery{share.Subregions, q.Brief})
+			part = s.askForSurvey(c, surveyQuery{share.Subregions, q.Brief, q.Polled})
 		}
 		found.Nodes, found.Controls = append(found.Nodes, part.Nodes...), append(found.Controls, part.Controls...)
 	}

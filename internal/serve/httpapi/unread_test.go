@@ -58,7 +58,9 @@ func TestTheOperatorLogIsInDoubtOnlyWhileTwoThatCanConfirmARevisionAreSilent(t *
 		want   []int
 	}{{[]int{1}, nil}, {[]int{1, 2}, nil}, {[]int{1, 3}, nil}, {[]int{2, 3}, []int{4}}, {nil, nil}} {
 		for control := 1; control < len(w.killed); control++ {
-			w.killed[control].Store(slices.Contains(step.killed, control))
+			if w.killed[control].Store(false); slices.Contains(step.killed, control) {
+				w.kill(control)
+			}
 			w.servers[0].peers.check(t.Context(), control)
 		}
 		w.eventually(fmt.Sprint("the log may lack ", step.want), func() bool {

@@ -35,6 +35,8 @@ type wide struct {
 	// calls counts them by the distance of the called shard from home, and their names. callers has their connections.
 	calls   map[string]int
 	callers map[string]bool
+	// callersOfHome has those of the connections that are to the home shard.
+	callersOfHome map[string]bool
 	// hangsFrom is the least distance from home at which shards hang, or 0.
 	hangsFrom int
 	// open counts the connections, and mostOpen is the most that it has been.
@@ -53,7 +55,7 @@ func newWideWith(t *testing.T, shards int, gateways []string) *wide {
 			{Name: "West", Subregions: api.Span(0, 3*wideShardSize-1)}, {Name: "East", Subregions: api.Span(3*wideShardSize, (shards-1)*wideShardSize-1)},
 		}
 	}
-	w := &wide{home: shards / 2, at: shards / 2 * 2, calls: map[string]int{}, callers: map[string]bool{}}
+	w := &wide{home: shards / 2, at: shards / 2 * 2, calls: map[string]int{}, callers: map[string]bool{}, callersOfHome: map[string]bool{}}
 	var urls []string
 	for control := range 2 * shards {
 		web := httptest.NewUnstartedServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) { w.serve(control, rw, r) }))
@@ -76,6 +78,9 @@ func (w *wide) serve(control int, rw http.ResponseWriter, r *http.Request) {
 	w.mu.Lock()
 	w.calls[fmt.Sprintf("%+d %s", distance, strings.TrimPrefix(r.URL.Path, shardPrefix))]++
 	w.callers[r.RemoteAddr] = true
+	if distance == 0 {
+		w.callersOfHome[r.RemoteAddr] = true
+	}
 	hangs := w.hangsFrom > 0 && max(distance, -distance) >= w.hangsFrom
 	w.mu.Unlock()
 	if hangs {
@@ -121,8 +126,12 @@ func (w *wide) nodesDown(nodes ...int) api.Alarm {
 	for _, n := range nodes {
 		w.dead[n].Store(true)
 	}
-	w.runFor(15 * time.Second)
-	w.keepRunning()
+	if w.running.Load() {
+		w.later(func() { w.runFor(15 * time.Second) }) // only one goroutine may step
+	} else {
+		w.runFor(15 * time.Second)
+		w.keepRunning()
+	}
 	var found api.Alarm
 	w.eventually("there is an alarm", func() bool {
 		return slices.ContainsFunc(must(w.client(w.at).Alarms(w.Context(), nodes...)).Alarms, func(a api.Alarm) bool {

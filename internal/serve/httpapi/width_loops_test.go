@@ -1,0 +1,131 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// shardCost is what a network's width may not raise, for the first process of the middle shard.
+type shardCost struct {
+	// callsASecond are the HTTP requests that its shard gets, and questions those that a round of the national center's reads brings it.
+	callsASecond float64
+	questions    int
+	// callers are the connections on which its shard has been called. links and clients are how it has called others.
+	callers, links, clients int
+}
+
+// costWithAllLoops runs every process's background work, while the national center reads through a gateway.
+func costWithAllLoops(t *testing.T, shards int) (cost shardCost) {
+	w := newNation(t, shards)
+	home := w.servers[w.at]
+	ctx, stop := context.WithCancel(t.Context())
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	defer stop()
+	for _, s := range w.servers {
+		s.beginShardWork(ctx, &loops)
+	}
+	w.eventually("it has met the processes nearby", func() bool {
+		return len(home.lastOpen.all()) == 2 && len(home.peers.othersThat(home.peers.states.isUp)) == 5
+	})
+	before, began := w.callsAtHome(), time.Now()
+	const rounds = 8
+	national := w.viaGateway(0, viewerToken)
+	for range rounds {
+		must(national.StatusByDistrict(ctx))
+		must(national.AlarmsByDistrict(ctx, 5))
+		must(w.client(0).Overview(ctx, api.Query{Kind: "pressure", Last: time.Minute})) // which a control process passes on
+		time.Sleep(time.Second)
+	}
+	cost.callsASecond, cost.questions = float64(w.callsAtHome()-before)/time.Since(began).Seconds(), questionsOf(home)/rounds
+	known := home.peers.clients()
+	known.mu.Lock()
+	cost.clients = len(known.made)
+	known.mu.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	cost.callers, cost.links = len(w.callersOfHome), len(home.fan.States())
+	return cost
+}
+
+// questionsOf counts those that a server has answered, but for the polls that come every second whatever is asked.
+func questionsOf(s *Server) (count int) {
+	for _, family := range must(s.metrics.registry.Gather()) {
+		for _, metric := range family.GetMetric() {
+			for _, label := range metric.GetLabel() {
+				kind := strings.TrimPrefix(label.GetValue(), shardPrefix)
+				if family.GetName() == "levee_http_requests_total" && s.questions[kind] != nil && kind != shardOpenAlarms.name {
+					count += int(metric.GetCounter().GetValue())
+				}
+			}
+		}
+	}
+	return count
+}
+
+func (w *wide) callsAtHome() (calls int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for call, count := range w.calls {
+		if call[:3] == "+0 " {
+			calls += count
+		}
+	}
+	return calls
+}
+
+// The bounds are those of the loops' own pace, which a busy machine can only slow.
+func TestAShardsCallsAndConnectionsDoNotGrowWithTheNetwork(t *testing.T) {
+	t.Parallel()
+	most := shardCost{callsASecond: 12, questions: 4, callers: 40, links: 6, clients: 8}
+	for _, shards := range []int{8, 64} {
+		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
+			cost := costWithAllLoops(t, shards)
+			t.Logf("%+v", cost)
+			if cost.callsASecond > most.callsASecond || cost.questions > most.questions || cost.callers > most.callers || cost.links > most.links || cost.clients > most.clients {
+				t.Errorf("it costs %+v, and may cost %+v", cost, most)
+			}
+		})
+	}
+}
+
+// serverBytes returns the memory of a server that has clients for the processes nearby. Nothing else may run meanwhile.
+func serverBytes(t *testing.T, shards int) int64 {
+	const copies = 20
+	config := roster.DefaultConfig(start, shards*wideShardSize)
+	config.ShardSize = wideShardSize
+	w := newWorldWith(t, config, 0)
+	live := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before := live()
+	for range copies {
+		s := must(New(w.servers[shards].Options))
+		for _, index := range s.controlsToWatch() {
+			s.peers.clients().of(index)
+		}
+		t.Cleanup(s.Close)
+	}
+	return (live() - before) / copies
+}
+
+// It keeps an address and a state for each process, as the plan has a number for each.
+func TestAServersMemoryHardlyGrowsWithTheNetwork(t *testing.T) {
+	narrow, wide := serverBytes(t, 8), serverBytes(t, 64)
+	t.Logf("%d bytes at 8 shards, and %d at 64", narrow, wide)
+	if wide > narrow*12/10 {
+		t.Errorf("it has %d bytes at 8 shards, and %d at 64", narrow, wide)
+	}
+}
