@@ -23,18 +23,22 @@ import (
 )
 
 var (
-	dir     = flag.String("dir", "", "the network's directory")
-	clients = flag.Int("clients", 32, "how many queries are under way at a time")
-	length  = flag.Duration("for", 5*time.Second, "how long each load lasts")
-	settle  = flag.Duration("settle", 25*time.Second, "how long to leave the network first, since every process asks every other after a start")
-	local   = flag.Bool("local", false, "time one shard's lists and actions instead, while far shards are stopped. It changes the rules")
-	only    = flag.String("only", "", "a pattern for the names of the loads to run")
+	dir      = flag.String("dir", "", "the network's directory")
+	clients  = flag.Int("clients", 32, "how many queries are under way at a time")
+	length   = flag.Duration("for", 5*time.Second, "how long each load lasts")
+	settle   = flag.Duration("settle", 25*time.Second, "how long to leave the network first")
+	local    = flag.Bool("local", false, "time one shard's lists and actions instead, while far shards are stopped. It changes the rules")
+	national = flag.Bool("national", false, "keep the national center's load on instead, and print its waits and what the middle shard uses")
+	hot      = flag.Bool("hot", false, "ask one shard as fast as it answers instead, by each way that there is")
+	spells   = flag.Int("spells", 3, "how often -national and -hot measure")
+	only     = flag.String("only", "", "a pattern for the names of the loads to run")
 )
 
 type network struct {
 	config client.Config
 	// controls has a client of each control process alone.
-	controls   []*client.Client
+	controls []*client.Client
+	// processes are the replicas in order, and then the standbys and gateways.
 	processes  []procfs.Proc
 	subregions int
 }
@@ -53,8 +57,16 @@ func main() {
 		}
 		return
 	}
+	if *national {
+		measureNational(ctx, n)
+		return
+	}
+	if *hot {
+		measureHotShard(ctx, n)
+		return
+	}
 	var seen answers
-	one := n.controls[:1]
+	one := n.fronts()[:1]
 	for _, load := range []struct {
 		name string
 		run  func(context.Context) string
@@ -77,7 +89,7 @@ func main() {
 		began, before := time.Now(), n.cpuSeconds()
 		result := load.run(timed)
 		cancel()
-		fmt.Printf("%-27s %5.2f control cores  %s\n", load.name, (n.cpuSeconds()-before)/time.Since(began).Seconds(), result)
+		fmt.Printf("%-27s %5.2f center cores  %s\n", load.name, (n.cpuSeconds()-before)/time.Since(began).Seconds(), result)
 	}
 	if err := seen.check(ctx, n); err != nil {
 		log.Fatal(err)
@@ -118,7 +130,7 @@ func (n *network) findProcesses() error {
 		return err
 	}
 	for _, p := range info.Processes {
-		if p.Role == message.Control {
+		if p.Role == message.Control || p.Role == message.Gateway {
 			process, err := procfs.NewProc(p.PID)
 			if err != nil {
 				return err

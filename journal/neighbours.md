@@ -1,0 +1,1 @@
+# Shards know their neighbours, and gateways see the whole
