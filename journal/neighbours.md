@@ -1,1 +1,51 @@
 # Shards know their neighbours, and gateways see the whole
+
+## The problem
+
+Every control process was a front end for the whole network. It asked every other how it was, kept a copy of every shard's alarms and actions, and had three pools of connections for each.
+Hubs, bulletins and tallies made that cheaper, but a hub that was late sent everybody to call everybody. With 125 small shards and some faults, control filled 24 cores.
+
+[The interface](gateway-interface.md) says what passes between a gateway and a shard. This entry is about the rest: the gateway as a process, and what a shard has stopped doing.
+
+## A gateway is the same server, with no shard
+
+| Option | Why not, or why |
+|---|---|
+| A package of its own, with its own routes | Tokens, admission, compression, streams and every encoder's handler would be there twice, since a network of three shards has no gateway |
+| `httpapi` split into a front and a shard's half | The aim. Eight people were changing that package at once, so it was left |
+| `httpapi.Server` with no node | Chosen. A gateway served real requests within the hour. The price is some twenty tests of `isGateway`, and a nil node that a shared handler must not touch. `TestAGatewayAnswersEveryRouteAsAControlProcessDoes` calls every route for that |
+
+A gateway gathers only the reads that screens repeat. Proofs, exports, reports and kept answers are rare and signed, so it passes them to a control process, which links to the shards that it needs for that long.
+
+The sketch had a gateway pass a narrow read on to its shard too. Then it needs a second way to choose a replica, to hedge, and to give `unavailable` parts in time when both hang. The fan-out has all that, and copies rows without decoding them, so every read goes that way.
+
+Only one hop is ever passed: a request that has been passed on is served where it arrives. The body of a change goes to one server at most, since a client may have given it no `request_id`. A server that is slow is asked for a sign of life, and not raced.
+
+## What a shard stopped doing
+
+| Was | Is | Given up |
+|---|---|---|
+| It asked every process how it was | It asks its own shard and the two beside it | A status of a few subregions lists only the processes nearby |
+| It raised the alarm for any dead shard that nobody before it could | It looks one shard further each half second, while that one is out too | The far end of a long dead run alarms later: a minute for 120 shards |
+| It mirrored every shard's records, on disk too | A list asks each shard that it names for a page, and joins the pages | A record that one cut-off replica has is shown only if that replica is the one that answers. A note that names no place is not in the log of a far stretch |
+| | It remembers the open alarms of the two shards beside it, and a gateway those of all | A dead shard's alarms leave the lists when that process restarts. Its standby has them by then |
+| It had clients for every process | It makes one when it first needs it | |
+
+**The alarm for a dead run stayed with the shards.** The sketch moved it to the gateway. But a gateway has no log to raise it in, and with every gateway dead nobody would be paged. Runs of dead shards do not overlap, so the walk costs the network one call for each dead process.
+
+**The push of a revision stayed with the process that makes it.** By way of a gateway it would be as many calls, and a lock-out would wait for a gateway. It is one process's work, once for each order of an operator.
+Gateways do repair: one that sees another digest in a pulse exchanges revisions with that process.
+
+**An action on an alarm is dated where it arrives, and done in one call at its shard.** I first passed the whole request to the shard. A test then showed that a flood could no longer be acknowledged while its own shard's clocks were wrong, which a neighbour's date had always allowed.
+
+**Polls are cheaper than lists.** A list waits for a word from the twin, so that it has all that was confirmed. On real machines that, the look at every node under the lock, and decoding alarms took a fifth of each control process.
+The short forms wait for no twin, share one look for half a second, and are sent only the open alarms that have changed since the asker last had them all.
+
+## A gateway's tokens and clock
+
+A gateway has its own copy of the revisions, and the sketch's check of the token in every question was not built: questions are shared between clients. The maker of a revision gives it to every gateway before it replies. One that it cannot reach sees the digest in its next pulse.
+That leaves about a second in which such a gateway serves reads to a revoked token, which is less than a cut-off site has always had. Changes are judged by the shard.
+
+A gateway that slept through a rekey has a pass that everybody refuses, and no storage link to hear the news by. So such a pass is still good for one request, which gives it the rekeys and moves.
+
+Shards check a gateway's clock in each query. It also compares its clock with their pulses, only so that it can fail `/readyz` and send its clients elsewhere.
