@@ -7,13 +7,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
 	"example.com/levee/api"
 )
 
-// Backup has one control process, by its place in Config.Servers, send its
+// Backup has one control process, by its place in Config.Servers and then Config.Standbys, send its
 // store as a tar archive, which read must consume. It returns the subregions
 // whose copy may lack readings. It needs an operator's token.
 func (c *Client) Backup(ctx context.Context, control int, read func(io.Reader) error) (unsure api.Subregions, err error) {
@@ -33,7 +34,7 @@ func (c *Client) BackupPieces(ctx context.Context, control int, have api.BackupP
 func (c *Client) backup(ctx context.Context, control int, r request, read func(io.Reader) error) (unsure api.Subregions, err error) {
 	const perByte = 10 * time.Microsecond // of the request, on a slow link
 	fleet := c.fleet.Load()
-	servers := fleet.servers
+	servers := slices.Concat(fleet.servers, fleet.standbys)
 	if control < 0 || control >= len(servers) {
 		return nil, fmt.Errorf("there is no control process %d", control)
 	}

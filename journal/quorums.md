@@ -103,7 +103,7 @@ I had also meant a setting to wait for its settlement before it counts. That is 
 
 ### Not built
 
-Growth should need only the processes of the shards that it changes and of those beside them, since one that missed it would call a part `complete` that owes new slots. The other shards would vote by "holds". That must wait until growth restarts only those.
+Growth should need only the processes of the shards that it changes and of those beside them, since one that missed it would call a part `complete` that owes new slots. The other shards would vote by "holds". That must wait until growth restarts only those, and [it does not](placement.md#growth-still-restarts-every-shard).
 Two growths could give out the same ids, so they must also meet on a control disk: both need every process of the last shard.
 The voters on an edition are the shards of the edition before it, which both rivals share.
 

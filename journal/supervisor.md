@@ -26,7 +26,7 @@ One unreadable store first made a resume fail as a whole, and `levee fault wipe`
 
 ## Placement is computed
 
-A table of where each process runs would grow with the network and be held by every process. Placement is a formula over the list of machines instead. Storage is dealt in turn, because any three neighbours must be on three machines; so one machine's loss costs scattered single subregions, each with both backups alive. The price is that the list of machines cannot change, and that adjacent machines hold adjacent subregions: a rack should not be listed in one run.
+A table of where each process runs would grow with the network and be held by every process. Placement is a formula over the list of machines instead. Storage is dealt in turn, because any three neighbours must be on three machines; so one machine's loss costs scattered single subregions, each with both backups alive. The price is that the list of machines cannot change, and that adjacent machines hold adjacent subregions: a rack should not be listed in one run. Storage has since been [placed by shard](placement.md).
 
 `levee init --host` exists because a lost machine needs its share again. The test runs used it too: each machine made its own share from a copy of the Authority's directory, which a real deployment must not hand out.
 

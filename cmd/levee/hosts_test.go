@@ -24,16 +24,16 @@ type site struct {
 	ups    map[string]*command
 }
 
-// list writes a list of machines from entries such as "a 2 storage", where 2 picks the ports.
+// list writes a list of machines from entries such as "a 2 storage" or "hq 0 control site=north", where the number picks the ports.
 func (s *site) list(entries ...string) string {
 	var text []byte
 	for _, entry := range entries {
-		var name, roles string
+		var name string
 		var place int
-		if _, err := fmt.Sscan(entry, &name, &place, &roles); err != nil {
+		if _, err := fmt.Sscan(entry, &name, &place); err != nil {
 			s.Fatal(err)
 		}
-		text = fmt.Appendf(text, "%s 127.0.0.1:%d %s\n", name, s.port+10*place, roles)
+		text = fmt.Appendf(text, "%s 127.0.0.1:%d %s\n", name, s.port+10*place, strings.SplitN(entry, " ", 3)[2])
 	}
 	path := filepath.Join(s.TempDir(), "hosts")
 	if err := os.WriteFile(path, text, 0o600); err != nil {

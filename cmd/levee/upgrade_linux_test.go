@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -23,6 +24,7 @@ import (
 	"example.com/levee/internal/platform/files"
 	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/platform/release"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/run/cluster"
 )
 
@@ -506,4 +508,55 @@ func TestTheFormatRisesOnlyOnceAnUpgradeHasSucceeded(t *testing.T) {
 	if deploy.IsFallback(rootCopy) {
 		t.Error("the authority keeps its copy")
 	}
+}
+
+// withoutReserves makes a network of four shards as 0.6.0 did, once forgetReserves has followed.
+var withoutReserves = []string{"--set", "shard_size=1", "--set", "deployment.standby=false", "--set", "deployment.gateways=0", "--set", "protocol.period=5s"}
+
+func (f fleet) forgetReserves() {
+	path := filepath.Join(f.dir, deploy.ScenarioFile)
+	text, err := os.ReadFile(path)
+	f.must(err)
+	f.must(os.WriteFile(path, regexp.MustCompile(`(?m)^ *(standby|gateways):.*\n`).ReplaceAll(text, nil), 0o600))
+}
+
+func TestAWideNetworkGetsItsReservesAtItsUpgrade(t *testing.T) {
+	t.Parallel()
+	f, hosts := newFleet(t), []string{"hq", "hq-2", "a", "b", "c"}
+	f.port = freePorts(t, 120)
+	list := f.list("hq 0 control,radio,sensors", "hq-2 3 control", "a 6 storage", "b 8 storage", "c 10 storage")
+	levee(t, 0, append([]string{"init", small, "--dir", f.dir, "--start-in", "5s", "--hosts", list}, withoutReserves...)...)
+	f.forgetReserves()
+	f.install("old", "none", hosts...)
+	f.start(hosts...)
+	before := f.awaitComplete()
+	f.setFormat(2, append(slices.Collect(maps.Values(f.shares)), f.dir)...)
+
+	f.lose("hq-2")
+	f.install("new", "none", "hq", "a", "b", "c", "desk")
+	f.upgrade(3, "standbys from 0 to 4, gateways from 0 to 4")
+	f.running = open(t, f.dir)
+	f.requireRows(before)
+
+	f.start("hq-2")
+	f.install("new", "none", append(hosts, "desk")...)
+	f.upgrade(0, "5 of 5 machines run")
+	f.requireReserves(4, 4)
+	if runs := f.placement().On("hq-2"); !slices.Contains(runs, message.GatewayAddr(1)) {
+		t.Errorf("the machine that was out runs %v", runs)
+	}
+	f.requireEveryReading(before)
+}
+
+func TestAWideNetworkOnOneMachineGetsItsReservesAtAPlainStart(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	first, r := up(t, f.dir, append([]string{small}, withoutReserves...)...)
+	before := r.awaitComplete()
+	first.end(syscall.SIGTERM)
+	f.forgetReserves()
+	f.setFormat(2, f.dir)
+	_, r = up(t, f.dir)
+	r.requireReserves(4, 4)
+	open(t, f.dir).requireRows(before)
 }

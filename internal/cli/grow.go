@@ -20,16 +20,18 @@ import (
 
 func growCommand() *cobra.Command {
 	var (
-		dir     string
-		wanted  scenario.Change
-		sensors int
+		dir               string
+		wanted            scenario.Change
+		sensors, gateways int
+		standby           bool
 	)
 	cmd := &cobra.Command{
 		Use:   "grow",
-		Short: "Add subregions, spares or replicas while the network runs",
+		Short: "Add subregions, spares, replicas, standbys or gateways while the network runs",
 		Long: `Grow raises a number to N, and can lower that of the replicas too. It needs the
 directory that has operator.json. Subregions are added at the end of the levee, with
 their storage nodes and sensors, and begin a minute or two later. No past answer changes.
+A network that reaches four shards gets standbys and gateways by itself.
 
 It needs every control process and most storage nodes. Lowering the replicas needs
 all storage nodes, and one of those that go may be out. It is safe to interrupt and to repeat.
@@ -45,9 +47,11 @@ give it again, 1 error, 2 usage.`,
 	flags.IntVar(&wanted.Spares, "spares", 0, "have `N` spares in each subregion")
 	flags.IntVar(&wanted.Replicas, "replicas", 0, "have `N` control processes in each shard")
 	flags.IntVar(&sensors, "sensors", 0, "start `N` sensors in each added subregion (default: the scenario's layout.sensors)")
-	cmd.MarkFlagsOneRequired("subregions", "spares", "replicas")
+	flags.BoolVar(&standby, "standby", false, "give each shard a standby, which it then keeps")
+	flags.IntVar(&gateways, "gateways", 0, "have at least `N` gateways")
+	cmd.MarkFlagsOneRequired("subregions", "spares", "replicas", "standby", "gateways")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		for name, n := range map[string]int{"subregions": wanted.Subregions, "spares": wanted.Spares, "replicas": wanted.Replicas, "sensors": sensors} {
+		for name, n := range map[string]int{"subregions": wanted.Subregions, "spares": wanted.Spares, "replicas": wanted.Replicas, "sensors": sensors, "gateways": gateways} {
 			if flags.Changed(name) && n < 1 {
 				return usagef("--%s %d: use 1 or more", name, n)
 			}
@@ -55,12 +59,20 @@ give it again, 1 error, 2 usage.`,
 		if flags.Changed("sensors") && !flags.Changed("subregions") {
 			return usagef("--sensors is for the subregions that --subregions adds; to add sensors to the others, use --spares")
 		}
-		return amend(cmd, dir, &deploy.PlanChange{Draft: func(r *deploy.Root, now roster.Time) (a roster.Amendment, _ *api.Action, _ error) {
+		return amend(cmd, dir, &deploy.PlanChange{OnlyReserves: cmp.Or(wanted.Subregions, wanted.Spares, wanted.Replicas) == 0, Draft: func(r *deploy.Root, now roster.Time) (a roster.Amendment, _ *api.Action, _ error) {
 			sc, err := cluster.ReadScenario(r.Directory)
 			if err != nil {
 				return a, nil, err
 			}
 			a = wanted.Amendment(r.Plan, now, cmp.Or(sensors, sc.Layout.Sensors))
+			if a.Standby = standby && !r.Plan.Standby; gateways > r.Plan.Gateways {
+				a.Gateways = gateways
+			}
+			if !r.OnTrial() {
+				if a, err = cluster.WithReserves(a, r.Directory, r.Hosts()); err != nil {
+					return a, nil, usageError(err)
+				}
+			}
 			next, err := r.Plan.Amended(a)
 			if err == nil {
 				_, err = sc.Field(next) // or the simulated field could not start
@@ -86,6 +98,15 @@ func amend(cmd *cobra.Command, dir string, change *deploy.PlanChange) error {
 }
 
 func amendAndShow(cmd *cobra.Command, dir string, change *deploy.PlanChange, show clientRun) error {
+	if err := applyPlanChange(cmd.Context(), dir, reporter(cmd), change); err != nil {
+		return unfinished(cmd, err)
+	}
+	find := func() (client.Config, error) { return client.ReadConfig(dir) }
+	return cmp.Or(withClient(find, show)(cmd, nil), withClient(find, checkRules)(cmd, nil))
+}
+
+// applyPlanChange carries out a change of the plan that has its Draft.
+func applyPlanChange(ctx context.Context, dir string, report func(format string, args ...any), change *deploy.PlanChange) error {
 	d, err := deploy.Open(dir)
 	if err == nil {
 		err = d.CheckRoot()
@@ -93,13 +114,9 @@ func amendAndShow(cmd *cobra.Command, dir string, change *deploy.PlanChange, sho
 	if err != nil {
 		return err
 	}
-	change.HostChange = deploy.HostChange{Dir: dir, Field: cluster.ReadField, Publish: levelRevisions, Report: reporter(cmd)}
+	change.HostChange = deploy.HostChange{Dir: dir, Field: cluster.ReadField, Publish: levelRevisions, Report: report}
 	change.Local = func(ctx context.Context, u deploy.Update) error { return cluster.SendShare(ctx, dir, u) }
-	if err := change.Apply(cmd.Context()); err != nil {
-		return unfinished(cmd, err)
-	}
-	find := func() (client.Config, error) { return client.ReadConfig(dir) }
-	return cmp.Or(withClient(find, show)(cmd, nil), withClient(find, checkRules)(cmd, nil))
+	return change.Apply(ctx)
 }
 
 // amendmentAction returns the entry in the operator log, or nil if the plans do not differ.
@@ -110,6 +127,7 @@ func amendmentAction(note *api.Note, verb string, before, after *roster.Plan) (*
 		from, to any
 	}{
 		{"subregions", before.Subregions(), after.Subregions()}, {"spares", before.Spares, after.Spares}, {"replicas", before.Replicas, after.Replicas},
+		{"standbys", len(before.Standbys()), len(after.Standbys())}, {"gateways", before.Gateways, after.Gateways},
 		{"retention", api.Duration(before.Retention), api.Duration(after.Retention)}, {"seal_after", api.Duration(before.SealAfter), api.Duration(after.SealAfter)},
 		{"remind", api.Duration(before.Remind), api.Duration(after.Remind)},
 	} {

@@ -156,13 +156,20 @@ Exit status: 0 done, 3 a listed machine does not answer yet or a subregion is no
 		if err := errors.Join(note.Check(), d.CheckHosts(change.Wanted)); err != nil {
 			return usageError(err)
 		}
+		lacks, err := lacksReserves(d, change.Wanted)
+		if err != nil {
+			return usageError(err)
+		}
 		change.Report = reporter(cmd)
 		change.Action = func(what, subject string) *api.Action {
 			action, _ := rootAction(note, what, subject) // the note is checked
 			return action
 		}
 		change.Learn, change.Publish = learnRevisions, levelRevisions
-		if err := change.Apply(cmd.Context()); err != nil {
+		if err = change.Apply(cmd.Context()); err == nil && lacks && !d.OnTrial() {
+			err = addReserves(cmd.Context(), change.Dir, note, change.Report)
+		}
+		if err != nil {
 			return unfinished(cmd, err)
 		}
 		return listHosts(cmd.OutOrStdout(), change.Dir)

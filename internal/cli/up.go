@@ -131,6 +131,9 @@ func (f *upFlags) supervise(ctx context.Context, cmd *cobra.Command, args []stri
 	if f.duration > 0 {
 		defer time.AfterFunc(f.duration, cancel).Stop()
 	}
+	if c.Resumed() && !f.options.Succession.Inherited { // or else 'levee upgrade' does it
+		go keepAddingReserves(ctx, c.Directory().Path, func(format string, args ...any) { f.options.Notify(fmt.Sprintf(format, args...)) })
+	}
 	var deaths <-chan error
 	if f.options.StopOnDeath {
 		deaths = c.Deaths()

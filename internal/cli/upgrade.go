@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"example.com/levee/internal/ops/deploy"
@@ -19,6 +21,7 @@ If a machine lacks it, or lacks the space, upgrade names that machine and change
 Each machine keeps its stores and its old program in ` + deploy.FallbackDir + `, and restarts.
 On many machines, --dir gets such a copy of itself, which the way back needs too.
 If the new program fails to start on one, all go back to the old.
+A network of four shards or more then gets the standbys and gateways that it lacks.
 It needs the directory that has operator.json, and calls machines as 'levee hosts apply' does.
 It is safe to repeat, and must be repeated if it is killed.
 
@@ -38,7 +41,13 @@ Exit status: 0 the new release is answering, 3 a machine does not answer yet or 
 		if upgrade.Program, err = cluster.OwnProgram(); err != nil {
 			return err
 		}
-		if err := upgrade.Run(cmd.Context()); err != nil {
+		if err = upgrade.Run(cmd.Context()); upgrade.InForce() {
+			// A machine that is out fails both steps in the same words.
+			if failure := addReservesAfterUpgrade(cmd.Context(), upgrade.Dir, upgrade.Report); err == nil || !errors.Is(failure, deploy.ErrMachinesAway) {
+				err = errors.Join(failure, err)
+			}
+		}
+		if err != nil {
 			return unfinished(cmd, err)
 		}
 		offerRecoveryKey(cmd, upgrade.Dir)

@@ -100,7 +100,7 @@ func fetchAll(ctx context.Context, plan *roster.Plan, c *client.Client, before [
 			if f.dir, f.reuse = filepath.Join(to, shardDir(shard)), copyFile; !o.Full {
 				f.reuse, f.known = linkFile, pieces(before, shard)
 			}
-			return f.shard(ctx, c, shard*plan.Replicas, plan.Replicas)
+			return f.shard(ctx, c, plan, shard)
 		})
 	}
 	err := group.Wait()

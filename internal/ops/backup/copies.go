@@ -71,7 +71,7 @@ func OpenCopies(paths ...string) (*Backup, error) {
 func (b *Backup) takeStores(given []*deploy.Directory) (err error) {
 	c, failures := b.copies, map[int]error{}
 	for _, d := range given {
-		for _, index := range d.Plan.ActiveControls() {
+		for _, index := range d.Plan.AllControls() {
 			if err := c.take(d, index); err != nil {
 				shard := d.Plan.Serves(index)
 				failures[shard] = errors.Join(failures[shard], fmt.Errorf("%s: %w", d.DataDir(message.ControlAddr(index)), err))
@@ -107,6 +107,9 @@ func (c *copies) take(d *deploy.Directory, index int) error {
 	r := replica{dir: d.DataDir(who), index: index, upgraded: mark.At, wasReady: slices.Contains(mark.CaughtUp, index)}
 	if err := cmp.Or(err, r.count(c.plan)); err != nil {
 		return err
+	}
+	if d.Plan.IsStandby(index) && r.batches == 0 { // it has never woken
+		return nil
 	}
 	c.replicas = append(c.replicas, r)
 	if !r.wasReady {

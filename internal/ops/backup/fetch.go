@@ -11,10 +11,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/proto/roster"
 )
 
 // fetch saves one shard's store in dir.
@@ -40,14 +42,19 @@ type file struct {
 
 var errEarlierDamaged = errors.New("an earlier backup is damaged")
 
-// shard keeps the store of the replica that is sure of the most subregions. It fails only for trouble on this machine.
-func (f *fetch) shard(ctx context.Context, c *client.Client, first, replicas int) error {
+// shard keeps the store of the process that is sure of the most subregions. The standby is asked last, and refuses
+// while it sleeps. It fails only for trouble on this machine.
+func (f *fetch) shard(ctx context.Context, c *client.Client, plan *roster.Plan, shard int) error {
 	var failures []error
 	candidate := f.dir + ".new"
-	for control := first; control < first+replicas && (f.store == nil || len(f.unsure) > 0); control++ {
-		store, unsure, err := f.from(ctx, c, control, candidate)
+	for _, control := range plan.ProcessesOf(shard) {
+		if f.store != nil && len(f.unsure) == 0 {
+			break
+		}
+		server := slices.Index(plan.AllControls(), control)
+		store, unsure, err := f.from(ctx, c, server, candidate)
 		for errors.Is(err, errEarlierDamaged) { // each time, it knows fewer pieces
-			store, unsure, err = f.from(ctx, c, control, candidate)
+			store, unsure, err = f.from(ctx, c, server, candidate)
 		}
 		_, local := errors.AsType[*fs.PathError](err)
 		switch {
@@ -68,8 +75,8 @@ func (f *fetch) shard(ctx context.Context, c *client.Client, first, replicas int
 	return os.RemoveAll(candidate)
 }
 
-// from replaces a folder with one process's store.
-func (f *fetch) from(ctx context.Context, c *client.Client, control int, dir string) (store []file, unsure api.Subregions, err error) {
+// from replaces a folder with the store of one of the client's servers.
+func (f *fetch) from(ctx context.Context, c *client.Client, server int, dir string) (store []file, unsure api.Subregions, err error) {
 	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil {
 		return nil, nil, err
 	}
@@ -77,7 +84,7 @@ func (f *fetch) from(ctx context.Context, c *client.Client, control int, dir str
 	for hash := range f.known {
 		have.Known, _ = hex.AppendDecode(have.Known, []byte(hash)) // pieces has checked it
 	}
-	unsure, err = c.BackupPieces(ctx, control, have, func(archive io.Reader) (err error) {
+	unsure, err = c.BackupPieces(ctx, server, have, func(archive io.Reader) (err error) {
 		store, err = f.receive(tar.NewReader(archive), dir)
 		return err
 	})

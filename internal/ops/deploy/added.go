@@ -45,6 +45,7 @@ func (d Directory) seatAdded(before Layout, state *revision.State, answers func(
 		}
 	}
 	c := d.presentCenter(hosts, answers)
+	c.patient = true
 	if err := c.fill(); err != nil {
 		return nil, fmt.Errorf("%w: %s", err, addAdvice)
 	}

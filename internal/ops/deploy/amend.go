@@ -45,11 +45,19 @@ type PlanChange struct {
 	Draft func(r *Root, now roster.Time) (roster.Amendment, *api.Action, error)
 	// OnlySettings says that the draft changes no more than those, so that no process reopens, and one that is out is not waited for.
 	OnlySettings bool
+	// OnlyReserves says that it adds no more than standbys and gateways. The processes reopen, but one that is out is not waited for.
+	OnlyReserves bool
 	// Local gives a network on one machine its Update.
 	Local func(context.Context, Update) error
 
 	// now goes on from the control center's checked clock.
 	now func() roster.Time
+	// before is the layout that the command found.
+	before Layout
+	// needsNoMachine is set if only settings are to change, and no earlier change is to be finished. The revisions then tell all.
+	needsNoMachine bool
+	// wereReady has the replicas that were ready before a change of the reserves.
+	wereReady []int
 }
 
 // Apply returns once every process has what it needs of the plan.
@@ -64,8 +72,12 @@ func (c *PlanChange) Apply(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.switchboards = w.dialled()
-	if !w.settled() { // the processes that an interrupted change has added must take part in the next
+	c.switchboards, c.before = w.dialled(), w.Layout
+	c.needsNoMachine = c.OnlySettings && w.settled()
+	if c.OnlyReserves {
+		c.wereReady = c.readyReplicas(ctx, w.Plan)
+	}
+	if !w.settled() && !w.holdsKeysBack() { // the processes that an interrupted change has added must take part in the next
 		_ = c.tellNeedy(ctx, w, nil) // it is tried again
 	}
 	now, err := checkedTime(ctx, c.Dir)
@@ -110,6 +122,9 @@ func (c *PlanChange) sign(ctx context.Context, w shareWriter, r *Root) error {
 	if action == nil || err != nil {
 		return err
 	}
+	if r.OnTrial() && (a.Standby || a.Gateways > 0) {
+		return errors.New("nothing was changed, since the last release would not know the standbys and gateways: give 'levee upgrade' first")
+	}
 	next := *r.Directory
 	if next.Plan, err = r.Plan.Amended(a); err != nil {
 		return err
@@ -143,11 +158,14 @@ func (c *PlanChange) sign(ctx context.Context, w shareWriter, r *Root) error {
 func (c *PlanChange) carryOut(ctx context.Context, w shareWriter) (err error) {
 	// The amendment is in force, so no interruption keeps its processes from starting. This step has a time
 	// limit of its own. A machine that is needed and silent is tried again below.
-	if err := c.tellNeedy(context.WithoutCancel(ctx), w, nil); err != nil && !w.Spread() {
+	settling := ctx
+	if w.holdsKeysBack() {
+		settling = context.WithoutCancel(ctx) // each step has a time limit, and wide requests may be waiting for a gateway
+	} else if err := c.tellNeedy(context.WithoutCancel(ctx), w, nil); err != nil && !w.Spread() {
 		return err
 	}
-	reopens := !c.OnlySettings || !w.issuer.book.State().OnlySettingsUnsettled()
-	if w, err = c.settle(ctx, w); err != nil {
+	displaceable := w.issuer.book.State().OnlyDisplaceableUnsettled()
+	if w, err = c.settle(settling, w); err != nil {
 		return err
 	}
 	if w.Spread() { // settling has told the root all that the control processes know
@@ -155,16 +173,21 @@ func (c *PlanChange) carryOut(ctx context.Context, w shareWriter) (err error) {
 			return err
 		}
 	}
-	if reopens {
-		err = c.awaitControls(ctx, w.Plan, onlyReady)
-	} else {
+	switch {
+	case c.OnlySettings && displaceable:
 		err = c.checkHeld(ctx)
+	case c.OnlyReserves && displaceable:
+		err = c.awaitControls(ctx, w.Plan, c.wereReady, onlyReady)
+	default:
+		err = c.awaitControls(ctx, w.Plan, w.Plan.ActiveControls(), onlyReady)
 	}
 	if err != nil {
 		return err
 	}
 	spent, err := c.spent(ctx, w)
-	err = errors.Join(err, c.tellNeedy(ctx, w, spent))
+	if err = errors.Join(err, c.tellNeedy(ctx, w, spent)); err == nil {
+		err = c.awaitReserves(ctx, w)
+	}
 	for _, h := range w.Hosts() {
 		err = errors.Join(err, w.refreshShare(h.Name))
 	}
@@ -197,8 +220,9 @@ func (c *PlanChange) settle(ctx context.Context, w shareWriter) (_ shareWriter, 
 	wanted := w.issuer.book.State().Editions()
 	for !w.settled() {
 		plan := w.Plan
-		if !w.issuer.book.State().OnlySettingsUnsettled() {
-			if err := c.awaitControls(ctx, plan, anyState); err != nil {
+		if !w.issuer.book.State().OnlyDisplaceableUnsettled() {
+			// One that runs under the plan is enough for its sensors' keys, even while an outage keeps it from being ready.
+			if err := c.awaitControls(ctx, plan, w.awake(), anyState); err != nil {
 				return w, err
 			}
 		}
@@ -274,6 +298,23 @@ func (c *PlanChange) publishPatiently(ctx context.Context) error {
 	}
 }
 
+// needsShare returns whether a process cannot learn from the revisions all that it needs of the plan.
+func (w shareWriter) needsShare() func(who message.Addr) bool {
+	grown, state := len(w.Plan.Growth) > 0, w.issuer.book.State()
+	// Standbys and gateways count only if the last change of the processes added them, so that one dead machine holds up no later change.
+	amendments, earlier := w.Plan.Amendments(), w.Layout
+	for len(amendments) > 0 && amendments[len(amendments)-1].OnlySettings() {
+		amendments = amendments[:len(amendments)-1]
+	}
+	earlier.Plan = w.Plan.Origin().Under(amendments[:max(0, len(amendments)-1)])
+	return func(who message.Addr) bool {
+		if w.IsReserve(who) {
+			return !earlier.Has(who)
+		}
+		return !w.origin().Has(who) || grown && (!HasStore(who) || who.Role == message.Storage && state.Rekeys(who.Process()) > 0)
+	}
+}
+
 // tellNeedy sends shares to the machines that answer. It fails for a silent one only if the revisions
 // cannot tell it enough, since a storage machine may take no calls at all.
 func (c *PlanChange) tellNeedy(ctx context.Context, w shareWriter, discard []message.Addr) error {
@@ -285,28 +326,22 @@ func (c *PlanChange) tellNeedy(ctx context.Context, w shareWriter, discard []mes
 		u.Discard = discard
 		return c.Local(ctx, u)
 	}
-	grown, state := len(w.Plan.Growth) > 0, w.issuer.book.State()
-	needsShare := func(who message.Addr) bool {
-		return !w.origin().Has(who) || grown && (!HasStore(who) || who.Role == message.Storage && state.Rekeys(who.Process()) > 0)
-	}
-	needy := slices.DeleteFunc(w.Hosts(), func(h Host) bool { return !slices.ContainsFunc(w.processes[h.Name], needsShare) })
+	needsShare := w.needsShare()
+	needy := slices.DeleteFunc(w.Hosts(), func(h Host) bool { return c.needsNoMachine || !slices.ContainsFunc(w.processes[h.Name], needsShare) })
 	c.tell(ctx, w, slices.DeleteFunc(w.Hosts(), func(h Host) bool {
 		return !c.answers(h.Name) && !slices.ContainsFunc(needy, func(n Host) bool { return n.Name == h.Name })
 	}), discard)
 	if err := c.silenceOf(needy); err != nil {
-		return fmt.Errorf("%w\nThe rest is done. Once these machines answer, or are off the list, %w", err, ErrUnfinished)
+		return fmt.Errorf("%w\n%w", err, ErrMachinesAway)
 	}
 	return nil
 }
 
-// A control process that runs under a plan is enough for its sensors' keys, even while an outage keeps it from being ready.
-const anyState, onlyReady = "/healthz", "/readyz"
-
-// awaitControls waits until every control process runs under the plan, and passes a check.
-func (c *PlanChange) awaitControls(ctx context.Context, plan *roster.Plan, check string) error {
+// awaitControls waits until some control processes run under the plan, and pass a check.
+func (c *PlanChange) awaitControls(ctx context.Context, plan *roster.Plan, controls []int, check string) error {
 	const reportEvery = 10 * time.Second
 	for most, progressAt, reported := 0, time.Now(), time.Now(); ; {
-		ready, err := c.askControls(ctx, plan, plan.ActiveControls(), check)
+		ready, err := c.askControls(ctx, plan, controls, check)
 		switch {
 		case err == nil:
 			return nil

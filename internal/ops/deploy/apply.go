@@ -68,6 +68,9 @@ type HostChange struct {
 // ErrUnfinished means that the change waits for machines, and must be made again once they answer.
 var ErrUnfinished = errors.New("give the same command again")
 
+// ErrMachinesAway is the ErrUnfinished of a change that lacks only the machines which do not answer. It follows their names.
+var ErrMachinesAway = fmt.Errorf("The rest is done. Once these machines answer, or are off the list, %w", ErrUnfinished) //nolint:staticcheck // it begins a sentence
+
 // CheckHosts reports why the network cannot run on these machines.
 func (d *Directory) CheckHosts(hosts []Host) error {
 	if !d.Spread() {
@@ -361,7 +364,7 @@ func (c *HostChange) finish(ctx context.Context, w shareWriter) error {
 		c.Report("Leave %s running for now: a machine that is away may know no other way to be called.", listNames(kept))
 	}
 	if err := c.silence(); err != nil {
-		return fmt.Errorf("%w\nThe rest is done. Once these machines answer, or are off the list, %w", err, ErrUnfinished)
+		return fmt.Errorf("%w\n%w", err, ErrMachinesAway)
 	}
 	return nil
 }

@@ -17,6 +17,8 @@ type center struct {
 	// choices has the machines for replicas, standbys and gateways, by the role in the list.
 	choices map[message.Role][]Host
 	answers func(host string) bool
+	// patient lets a standby or gateway wait for a machine that does not answer, rather than be crowded for good.
+	patient bool
 	seats   map[message.Addr]Host
 	// load counts each machine's processes, by the role in the list.
 	load map[string]map[message.Role]int
@@ -83,7 +85,7 @@ func (c *center) crowdingAt(who message.Addr, h Host, rivals []Host) crowding {
 		if rival.Name == h.Name {
 			onMachine++
 		}
-		if rival.Site == h.Site && h.Site != "" {
+		if who.Role == message.Gateway && c.likelySite(rival) == c.likelySite(h) || h.Site != "" && rival.Site == h.Site {
 			atSite++
 		}
 	}
@@ -102,13 +104,26 @@ func (c *center) crowdingAt(who message.Addr, h Host, rivals []Host) crowding {
 	return crowding{onMachine, atSite}
 }
 
+// likelySite returns a machine's site. Where the list names none, machines whose replicas have the same rank are taken to share one.
+func (c *center) likelySite(h Host) string {
+	if h.Site != "" {
+		return h.Site
+	}
+	for _, replica := range c.Plan.ActiveControls() {
+		if c.seats[message.ControlAddr(replica)].Name == h.Name {
+			return fmt.Sprint("rank ", c.Plan.Rank(replica))
+		}
+	}
+	return ""
+}
+
 // admits reports whether a machine can take a process now. A standby or gateway
 // brings the Authority's secret to no storage machine, so it goes to one only if a replica is there.
 func (c *center) admits(role message.Role, h Host, rivals []Host) bool {
 	if role == message.Control {
 		return c.answers(h.Name) && !slices.ContainsFunc(rivals, func(rival Host) bool { return rival.Name == h.Name })
 	}
-	return c.answers(h.Name) && (!h.takes(message.Storage) || c.load[h.Name][message.Control] > 0)
+	return (c.patient || c.answers(h.Name)) && (!h.takes(message.Storage) || c.load[h.Name][message.Control] > 0)
 }
 
 // best returns the least crowded machine for a process, and of those the idlest.
@@ -120,7 +135,11 @@ func (c *center) best(who message.Addr) (_ Host, found bool) {
 	}
 	cost := func(h Host) []int {
 		crowding, load := c.crowdingAt(who, h, rivals), c.load[h.Name]
-		return append(crowding[:], load[role], load[message.Control]+load[Standby]+load[message.Gateway])
+		silent := 1
+		if c.answers(h.Name) {
+			silent = 0
+		}
+		return append(crowding[:], silent, load[role], load[message.Control]+load[Standby]+load[message.Gateway])
 	}
 	return slices.MinFunc(open, func(a, b Host) int { return slices.Compare(cost(a), cost(b)) }), true
 }

@@ -95,7 +95,7 @@ func storageAmong(processes []message.Addr) (indexes []int) {
 	return indexes
 }
 
-// sightings returns what each replica that is ready says of its own among some storage nodes, and why one could not say.
+// sightings returns what each control process that is ready says of its own among some storage nodes, and why one could not say.
 // If none is ready, as while most nodes are out, the others' word stands.
 func (c *HostChange) sightings(ctx context.Context, subregions []int) (seen map[int][]api.Node, failure error) {
 	if len(subregions) == 0 {
@@ -110,10 +110,12 @@ func (c *HostChange) sightings(ctx context.Context, subregions []int) (seen map[
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	seen, unready := map[int][]api.Node{}, map[int][]api.Node{}
-	for i := range config.Servers {
-		own := slices.DeleteFunc(slices.Clone(subregions), func(s int) bool {
-			return config.ShardSize > 0 && config.Replicas > 0 && s/config.ShardSize != i/config.Replicas
-		})
+	for i := range len(config.Servers) + len(config.Standbys) {
+		shard, standby := i/max(1, config.Replicas), i >= len(config.Servers)
+		if standby {
+			shard = i - len(config.Servers)
+		}
+		own := slices.DeleteFunc(slices.Clone(subregions), func(s int) bool { return config.ShardSize > 0 && config.Replicas > 0 && s/config.ShardSize != shard })
 		if len(own) == 0 {
 			continue
 		}
@@ -121,7 +123,9 @@ func (c *HostChange) sightings(ctx context.Context, subregions []int) (seen map[
 			nodes, ready, err := nodesAt(ctx, config, i, own)
 			mu.Lock()
 			defer mu.Unlock()
-			failure = cmp.Or(failure, err)
+			if !standby { // which refuses while it sleeps
+				failure = cmp.Or(failure, err)
+			}
 			into := seen
 			if !ready {
 				into = unready
@@ -142,8 +146,7 @@ func (c *HostChange) sightings(ctx context.Context, subregions []int) (seen map[
 
 // nodesAt asks one of the servers.
 func nodesAt(ctx context.Context, config client.Config, server int, subregions []int) (_ []api.Node, ready bool, _ error) {
-	one, err := client.New(client.Config{Servers: config.Servers[server:][:1], CA: config.CA, Token: config.Token,
-		Generations: config.Generations[min(server, len(config.Generations)):]})
+	one, err := clientAt(config, server)
 	if err != nil {
 		return nil, false, err
 	}

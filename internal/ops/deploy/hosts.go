@@ -129,19 +129,28 @@ func (h Host) takes(role message.Role) bool {
 // machinesFor returns those that may run a role. Standbys and gateways go to the
 // machines that list them or, if none does, to those that may run a replica.
 func machinesFor(role message.Role, hosts []Host) []Host {
-	lists := func(h Host) bool { return slices.Contains(h.Roles, role) }
-	takes := func(h Host) bool { return h.takes(role) }
-	if role == Standby || role == message.Gateway {
-		if takes = lists; !slices.ContainsFunc(hosts, lists) {
-			return machinesFor(message.Control, hosts)
-		}
+	if role != Standby && role != message.Gateway {
+		return slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return !h.takes(role) })
 	}
-	return slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return !takes(h) })
+	if Listing(role, hosts) == 0 {
+		return machinesFor(message.Control, hosts)
+	}
+	return slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return !slices.Contains(h.Roles, role) })
 }
 
 // takesCenter reports whether a machine may run any process of the control center.
 func (h Host) takesCenter() bool {
 	return h.takes(message.Control) || h.takes(Standby) || h.takes(message.Gateway)
+}
+
+// Listing counts the machines that name a role.
+func Listing(role message.Role, hosts []Host) (machines int) {
+	for _, h := range hosts {
+		if slices.Contains(h.Roles, role) {
+			machines++
+		}
+	}
+	return machines
 }
 
 // SitesFor returns the sites that are named for the machines of a role, in the order of the list.

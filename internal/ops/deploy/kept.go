@@ -83,19 +83,23 @@ func copyKept(from, to keptStore) error {
 
 // handOverKept returns nil once a store that a process has left on a machine has the only copy of no kept answer.
 func (c *HostChange) handOverKept(ctx context.Context, w shareWriter, host string, who message.Addr) error {
-	heir := who.Index
-	if !w.Has(who) {
-		heir = w.Plan.ReplicasOf(w.Plan.Serves(who.Index))[0]
+	heirs := []int{who.Index}
+	if !w.Has(who) || w.sleeps(who) {
+		heirs = w.Plan.ReplicasOf(w.Plan.Serves(who.Index))
 	}
-	running, err := c.runningStore(ctx, w, heir)
-	if err == nil {
-		err = copyKept(c.leftStore(ctx, w, host, who), running)
+	var failure error
+	for _, heir := range heirs {
+		running, err := c.runningStore(ctx, w, heir)
+		if err == nil {
+			err = copyKept(c.leftStore(ctx, w, host, who), running)
+		}
+		if err == nil {
+			return nil
+		}
+		failure = cmp.Or(failure, err)
 	}
-	if err != nil {
-		return fmt.Errorf("the old store of %s may have the only copy of a kept answer, and is kept: %w\n"+
-			"If that store is damaged, give its folder to 'levee salvage', and delete it. Then %w", who, err, ErrUnfinished)
-	}
-	return nil
+	return fmt.Errorf("the old store of %s may have the only copy of a kept answer, and is kept: %w\n"+
+		"If that store is damaged, give its folder to 'levee salvage', and delete it. Then %w", who, failure, ErrUnfinished)
 }
 
 // checkHasAllKept returns nil once a running process has on its disk every kept answer that a silent one may have.
@@ -131,7 +135,7 @@ func (c *HostChange) runningStore(ctx context.Context, w shareWriter, control in
 		return err
 	})
 	return func(r keeper.Request) (reply keeper.Reply, _ error) {
-		if err := callControlWithin(ctx, updateTimeout, config, w.Plan, control, posting(keeper.HandOverPath, r, &reply)); err != nil {
+		if err := callWithin(ctx, updateTimeout, config, w.Plan, message.ControlAddr(control), posting(keeper.HandOverPath, r, &reply)); err != nil {
 			return reply, fmt.Errorf("control %d %w: %w", control, errNoHeir, err)
 		}
 		return reply, nil

@@ -105,3 +105,8 @@ func (l Layout) ListedRole(who message.Addr) message.Role {
 	}
 	return who.Role
 }
+
+// IsReserve reports whether a process is a standby or a gateway.
+func (l Layout) IsReserve(who message.Addr) bool {
+	return who.Role == message.Gateway || l.ListedRole(who) == Standby
+}

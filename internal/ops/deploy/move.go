@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -33,7 +32,7 @@ func (c *HostChange) move(ctx context.Context, w shareWriter, round, toCome []Mo
 		if err := c.checkLoss(ctx, w, m); err != nil {
 			return w, err
 		}
-		if c.isOut(ctx, w, m.Who) {
+		if w.sleeps(m.Who) || c.isOut(ctx, w, m.Who) {
 			continue
 		}
 		for _, i := range w.apartFrom(m.Who) {
@@ -78,9 +77,12 @@ func (c *HostChange) revives(m Move) bool { return m.Who.Role == message.Storage
 
 const lossAdvice = "Bring a machine back, or give --force to go on without the store, and lose whatever it alone has"
 
+// hasData reports whether a process has a store, or the flash of sensors.
+func hasData(who message.Addr) bool { return HasStore(who) || who.Role == message.Sensors }
+
 // checkLoss refuses to leave a store behind if that may hold the only copy of a reading or a kept answer.
 func (c *HostChange) checkLoss(ctx context.Context, w shareWriter, m Move) error {
-	if c.answers(m.From) || m.Who.Role == message.Radio || c.Force {
+	if c.answers(m.From) || !hasData(m.Who) || w.sleeps(m.Who) || c.Force {
 		return nil
 	}
 	if m.Who.Role == message.Sensors {
@@ -109,8 +111,8 @@ func (c *HostChange) checkControlLoss(ctx context.Context, w shareWriter, m Move
 		return nil
 	}
 	var doubt error
-	for _, twin := range append(w.apartFrom(m.Who), m.Who.Index) {
-		if !c.answers(w.HostOf(message.ControlAddr(twin))) {
+	for _, twin := range w.Plan.ProcessesOf(w.Plan.Serves(m.Who.Index)) {
+		if who := message.ControlAddr(twin); !c.answers(w.HostOf(who)) || w.sleeps(who) {
 			continue
 		}
 		if doubt = c.checkHasAllKept(ctx, w, twin); doubt == nil {
@@ -150,7 +152,7 @@ func (c *HostChange) copyStores(ctx context.Context, w shareWriter, round []Move
 	group.SetLimit(leastRound)
 	for _, m := range round {
 		restored := w.restoredStore(m.Who)
-		if m.Who.Role == message.Radio || !c.answers(m.From) && restored == "" {
+		if !hasData(m.Who) || !c.answers(m.From) && restored == "" {
 			continue
 		}
 		group.Go(func() error {
@@ -299,17 +301,10 @@ func (c *HostChange) await(ctx context.Context, check func() (stuck, busy error)
 // checkControls reports a control process that is not ready. It is stuck if it does not answer, or lacks most of its nodes.
 func (c *HostChange) checkControls(ctx context.Context, w shareWriter, processes []message.Addr) (stuck, busy error) {
 	for _, who := range processes {
-		if who.Role != message.Control {
+		if who.Role != message.Control || w.sleeps(who) {
 			continue
 		}
-		config, err := readControls(c.Dir, w.Plan)
-		if err != nil {
-			return err, nil
-		}
-		unready := callControl(ctx, config, w.Plan, who.Index, func(ctx context.Context, one *client.Client) error {
-			_, err := one.Do(ctx, http.MethodGet, "/readyz", nil)
-			return err
-		})
+		unready := c.probe(ctx, w.Plan, who, onlyReady)
 		if unready == nil {
 			continue
 		}

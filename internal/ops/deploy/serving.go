@@ -141,6 +141,8 @@ func (c *HostChange) checkArrived(ctx context.Context, w shareWriter, processes 
 			if err = c.checkHeard(ctx, w, []int{who.Index}, replaced); err == nil && !c.IgnoreDown {
 				err = c.checkReaches(ctx, w, who.Index)
 			}
+		case who.Role == message.Gateway || w.sleeps(who):
+			err = c.checkRuns(ctx, w, who)
 		case who.Role == message.Control && c.IgnoreDown:
 			_, err = c.controlStatus(ctx, w.Directory, who.Index)
 		case who.Role == message.Control:

@@ -4,17 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/client"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 )
@@ -50,7 +46,7 @@ type votes map[int]revision.Vote
 // have it, so a command that is killed leaves none behind that could come into force late.
 func (r *Root) amendInTurn(ctx context.Context, next *roster.Plan, action *api.Action, change revision.Change) error {
 	q := quorum{plan: r.Plan, next: next, edition: r.Plan.Edition(), shared: next.Replicas < r.Plan.Replicas}
-	if change.Amend.OnlySettings() {
+	if change.Amend.Displaceable() {
 		q.excuses = (*revision.State).ExcusesFromClaim
 	}
 	change.Turn = &revision.Turn{After: r.State().Editions()}
@@ -101,11 +97,12 @@ func (r *Root) claim(ctx context.Context, q quorum, turn *revision.Turn) (votes,
 func (r *Root) canvass(ctx context.Context, q quorum) (votes, error) {
 	own, editions := r.Own(), r.State().Editions()
 	for began := time.Now(); ; {
-		voted, failures, err := askEach[revision.Vote](ctx, r, q.plan, q.plan.ActiveControls(), revision.CanvassPath,
+		voted, failures, err := askEach[revision.Vote](ctx, r, q.plan, q.voters(r.State()), revision.CanvassPath,
 			func(int) any { return revision.Canvass{Revisions: own, Have: r.State().IDs()} })
 		for control, vote := range voted {
 			if err = errors.Join(err, r.Learn(vote.Revisions)); vote.Control != control {
 				failures[control] = fmt.Errorf("control %d answers at its address", vote.Control)
+				delete(voted, control)
 			}
 		}
 		if err != nil {
@@ -114,6 +111,7 @@ func (r *Root) canvass(ctx context.Context, q quorum) (votes, error) {
 		if !slices.Equal(editions, r.State().Editions()) {
 			return nil, revision.ErrOutOfTurn
 		}
+		maps.DeleteFunc(failures, func(absent int, _ error) bool { return q.sleepsSafely(absent, voted, r.State()) })
 		excused, absence := q.excuses != nil && q.excuses(r.State()), q.checkControls(failures)
 		if excused {
 			absence = q.checkShards(voted, failures)
@@ -126,6 +124,28 @@ func (r *Root) canvass(ctx context.Context, q quorum) (votes, error) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// voters returns the replicas, and the standbys that a settled plan has. Any other standby gets the revisions with its keys.
+func (q quorum) voters(state *revision.State) []int {
+	settled := q.plan.Origin().Under(q.plan.Amendments()[:min(state.Settled, q.plan.Edition())])
+	return append(q.plan.ActiveControls(), settled.Standbys()...)
+}
+
+// sleepsSafely reports whether a process that is absent is a standby, and will hear of the change from the nodes that wake it.
+func (q quorum) sleepsSafely(absent int, voted votes, state *revision.State) bool {
+	return q.plan.IsStandby(absent) && !state.OnStandby(q.plan.Serves(absent)) && q.storageStandsIn(absent, voted)
+}
+
+// storageStandsIn reports whether most of the nodes that a process reaches have the revisions, as does another process of its shard.
+func (q quorum) storageStandsIn(absent int, voted votes) bool {
+	nodes := 0
+	for n := range q.plan.Widen(q.plan.Followed(absent), roster.StorageReach).All {
+		if q.plan.Reaches(absent, n) {
+			nodes++
+		}
+	}
+	return slices.ContainsFunc(q.plan.ProcessesOf(q.plan.Serves(absent)), func(twin int) bool { return 2*len(voted[twin].Storage) > nodes })
 }
 
 // checkControls excuses only one, since what two have confirmed between them may be nowhere else.
@@ -144,15 +164,8 @@ func (q quorum) checkControls(failures map[int]error) error {
 // A replica that is out deletes nothing before it has asked most of those nodes, so it will meet a longer retention.
 func (q quorum) checkShards(voted votes, failures map[int]error) error {
 	for _, absent := range slices.Sorted(maps.Keys(failures)) {
-		nodes := 0
-		for n := range q.plan.Subregions() {
-			if q.plan.Reaches(absent, n) {
-				nodes++
-			}
-		}
-		standsIn := func(twin int) bool { return failures[twin] == nil && 2*len(voted[twin].Storage) > nodes }
-		if shard := q.plan.Serves(absent); !slices.ContainsFunc(q.plan.ReplicasOf(shard), standsIn) {
-			return fmt.Errorf("a change of settings needs all the replicas of shard %d, or one and most of its storage nodes, and control %d cannot take part: %w", shard, absent, failures[absent])
+		if shard := q.plan.Serves(absent); !q.storageStandsIn(absent, voted) {
+			return fmt.Errorf("a change of settings needs all the control processes of shard %d, or one and most of its storage nodes, and control %d cannot take part: %w", shard, absent, failures[absent])
 		}
 	}
 	return nil
@@ -185,6 +198,9 @@ func (q quorum) checkShared(voted votes) error {
 	}
 	lastOf := map[int]int{} // by shard
 	for _, control := range slices.Sorted(maps.Keys(voted)) {
+		if q.plan.IsStandby(control) { // it stays, with all that it has
+			continue
+		}
 		if unshared := voted[control].Unshared; len(unshared) > 0 {
 			return fmt.Errorf("a replica may have the only copy of something: control %d does not see all copies of %s", control, api.Subregions(unshared).Named(nil))
 		}
@@ -233,84 +249,11 @@ func (r *Root) settle(ctx context.Context, plan *roster.Plan, now roster.Time) e
 		return revision.ErrOutOfTurn
 	}
 	q := quorum{plan: plan, next: plan, edition: plan.Edition() - 1}
-	if r.State().OnlySettingsUnsettled() {
+	if r.State().OnlyDisplaceableUnsettled() {
 		q.excuses = (*revision.State).ExcusesFromSettlement
 	}
 	if _, err := r.canvass(ctx, q); err != nil {
 		return err
 	}
 	return r.Revise(nil, r.State().Settlement(plan, now.Add(-clockDoubt)))
-}
-
-// askEach posts to some of a plan's control processes at once, with the root's pass.
-func askEach[Reply any](ctx context.Context, r *Root, plan *roster.Plan, controls []int, path string, request func(control int) any) (map[int]Reply, map[int]error, error) {
-	config, err := r.controlsOf(plan)
-	if err != nil {
-		return nil, nil, err
-	}
-	replies, failures := map[int]Reply{}, map[int]error{}
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, control := range controls {
-		asking.Go(func() {
-			var reply Reply
-			err := callControl(ctx, config, plan, control, posting(path, request(control), &reply))
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				failures[control] = err
-			} else {
-				replies[control] = reply
-			}
-		})
-	}
-	asking.Wait()
-	return replies, failures, nil
-}
-
-// posting returns the call that posts a request, and decodes the reply.
-func posting(path string, request, reply any) func(context.Context, *client.Client) error {
-	return func(ctx context.Context, one *client.Client) error {
-		body, _ := json.Marshal(request) // bytes and numbers cannot fail
-		answer, err := one.Do(ctx, http.MethodPost, path, body)
-		if err != nil {
-			return err
-		}
-		return client.Decode(answer.Body, reply)
-	}
-}
-
-// controlsOf returns how to reach the control processes of a plan, with the root's pass.
-func (r *Root) controlsOf(plan *roster.Plan) (client.Config, error) {
-	config, err := readControls(r.Path, plan)
-	if err == nil {
-		config.Token, err = r.Token()
-	}
-	return config, err
-}
-
-// readControls returns how to reach the control processes of a plan.
-func readControls(dir string, plan *roster.Plan) (client.Config, error) {
-	config, err := client.ReadConfig(dir)
-	if active := plan.ActiveControls(); err == nil && len(config.Servers) != len(active) {
-		err = fmt.Errorf("%s lists %d control processes of %d: a copy of the authority needs the present one", InfoFile, len(config.Servers), len(active))
-	}
-	return config, err
-}
-
-// callControl lets call talk with one control process, for a short while.
-func callControl(ctx context.Context, all client.Config, plan *roster.Plan, control int, call func(context.Context, *client.Client) error) error {
-	return callControlWithin(ctx, reachTimeout, all, plan, control, call)
-}
-
-func callControlWithin(ctx context.Context, patience time.Duration, all client.Config, plan *roster.Plan, control int, call func(context.Context, *client.Client) error) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	place := slices.Index(plan.ActiveControls(), control)
-	one, err := client.New(client.Config{Servers: all.Servers[place:][:1], Token: all.Token, CA: all.CA, Era: all.Era, Generations: all.Generations[min(place, len(all.Generations)):]})
-	if err != nil {
-		return err
-	}
-	defer one.Close()
-	return call(ctx, one)
 }

@@ -32,6 +32,8 @@ type Upgrade struct {
 	before map[string]MachineState
 	// owed has the processes and subregions that must be at work again.
 	owed Disturbed
+	// inForce is set once no machine will be taken back.
+	inForce bool
 }
 
 // owedDir keeps Upgrade.owed until the upgrade has ended, since a command that is given again finds what the first has broken down to begin with.
@@ -128,6 +130,7 @@ func (u *Upgrade) Run(ctx context.Context) error {
 		if err := errors.Join(u.network.RaiseFormat(), u.tell(ctx, reached, http.MethodPut)); err != nil {
 			return fmt.Errorf("%w\nThe network is answering, but an earlier release could still open a directory. To prevent that, %w", err, ErrUnfinished)
 		}
+		u.inForce = true
 		outcome, err := u.outcome(ctx)
 		u.Report("%d of %d machines run %s, %s.", len(reached), len(hosts), u.Program, outcome)
 		if silence != nil {
@@ -136,6 +139,9 @@ func (u *Upgrade) Run(ctx context.Context) error {
 		return errors.Join(err, Disturbed{}.Write(record))
 	})
 }
+
+// InForce reports whether Run has upgraded the machines that it reached for good, though it may have failed for others.
+func (u *Upgrade) InForce() bool { return u.inForce }
 
 // keepRoot gives this directory a fallback that is as old as the machines' own.
 // So a command that only brings the last machines along leaves the earlier one.
@@ -274,7 +280,11 @@ func (u *Upgrade) checkAnswering(ctx context.Context, states map[string]MachineS
 			}
 		}
 		for _, who := range machine.Running {
-			if who.Role == message.Control {
+			if u.network.IsReserve(who) {
+				if err := u.checkRuns(ctx, u.network, who); err != nil {
+					return err
+				}
+			} else if who.Role == message.Control {
 				if _, err := u.controlStatus(ctx, u.network.Directory, who.Index); err != nil {
 					return err
 				}

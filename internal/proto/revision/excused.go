@@ -29,9 +29,9 @@ func (s *State) ExcusesFromSettlement() bool {
 	return turn != nil && turn.Claim == last
 }
 
-// OnlySettingsUnsettled reports whether no amendment that awaits its settlement changes more than settings.
-func (s *State) OnlySettingsUnsettled() bool {
-	return !slices.ContainsFunc(s.Amendments[s.Settled:], func(a roster.Amendment) bool { return !a.OnlySettings() })
+// OnlyDisplaceableUnsettled reports whether no amendment that awaits its settlement changes the roster or the replicas.
+func (s *State) OnlyDisplaceableUnsettled() bool {
+	return !slices.ContainsFunc(s.Amendments[s.Settled:], func(a roster.Amendment) bool { return !a.Displaceable() })
 }
 
 // lastPlainClaim returns the last claim of an edition that is not settled, and reports whether all such claims are plain:

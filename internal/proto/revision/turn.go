@@ -33,14 +33,14 @@ type Claim struct {
 	Nonce string
 	// From is the first period of the subregions that it would add, or 0 if it adds none.
 	From roster.Period `cbor:",omitempty"`
-	// OnlySettings says that it would change neither the roster nor the replicas.
+	// OnlySettings says that it would change neither the roster nor the replicas. It may add standbys and gateways.
 	OnlySettings bool `cbor:",omitempty"`
 }
 
 // NewClaim returns the change that claims the turn to make a plan.
 func NewClaim(next *roster.Plan) Change {
 	amendment := next.Amendments()[next.Edition()-1]
-	claim := &Claim{Edition: next.Edition(), Replicas: next.Replicas, Nonce: rand.Text(), OnlySettings: amendment.OnlySettings()}
+	claim := &Claim{Edition: next.Edition(), Replicas: next.Replicas, Nonce: rand.Text(), OnlySettings: amendment.Displaceable()}
 	if g := amendment.Growth; g != nil && g.Subregions > 0 {
 		claim.From = g.From
 	}

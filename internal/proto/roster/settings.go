@@ -10,9 +10,11 @@ import (
 // nothing that a process has built on, so it takes them up as it runs, by reading them through InForce.
 
 // OnlySettings reports whether the amendment leaves the roster and the control processes as they are.
-func (a *Amendment) OnlySettings() bool {
-	return a.Replicas == 0 && a.Growth == nil && !a.Standby && a.Gateways == 0
-}
+func (a *Amendment) OnlySettings() bool { return a.Displaceable() && !a.Standby && a.Gateways == 0 }
+
+// Displaceable reports whether the amendment leaves the roster and the replicas as they are. Until it is settled, a rival can
+// then take its place without harm. That holds for added standbys and gateways because they get no keys before.
+func (a *Amendment) Displaceable() bool { return a.Replicas == 0 && a.Growth == nil }
 
 // following is where a plan finds its later settings.
 type following struct {

@@ -23,6 +23,7 @@ func Create(path string, sc *scenario.Scenario, o deploy.Options) (*deploy.Direc
 		return nil, err
 	}
 	n := deploy.Network{Config: sc.Config(0), ProcessPerSensor: sc.Deployment.SensorsPerProcess == 1, Scenario: text}
+	n.Config.Standby, n.Config.Gateways = reserves(sc, n.Config, o.Hosts)
 	n.Check = func(l deploy.Layout) error {
 		for _, f := range sc.Faults {
 			if err := checkFault(l, f); err != nil {

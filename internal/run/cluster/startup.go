@@ -23,7 +23,7 @@ const (
 
 // startAll returns once the processes can answer. A resumed network goes on
 // without one that fails, as it would had that died later, so that one bad
-// disk cannot keep it down. It needs one of each role.
+// disk cannot keep it down. It needs one of each role, but no standby or gateway.
 func (c *Cluster) startAll(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(4 * runtime.GOMAXPROCS(0))
@@ -64,10 +64,19 @@ func (c *Cluster) startAll(ctx context.Context) error {
 
 func (c *Cluster) toleratesFailure() bool { return c.resumed && !c.options.StopOnDeath }
 
+// goesOnWithout reports whether a member is a standby or gateway of a network that has started before.
+// Its failure must not end the replicas beside it, which are what it is there to stand in for.
+func (c *Cluster) goesOnWithout(m *member) bool {
+	return c.Directory().IsReserve(m.who) && (c.resumed || c.isPublished())
+}
+
 // checkSurvivors returns the failure, if any, that the start cannot do without.
 func (c *Cluster) checkSurvivors() error {
 	failures, survived := map[message.Role]error{}, map[message.Role]bool{}
 	for _, m := range c.members() {
+		if c.goesOnWithout(m) {
+			continue
+		}
 		m.mu.Lock()
 		if m.failure == nil {
 			survived[m.who.Role] = true
@@ -143,6 +152,11 @@ func (c *Cluster) mourn(m *member, cause error) {
 	m.failure = cause
 	m.pid.Store(0)
 	m.faults.Died()
+	if c.options.StopOnDeath && c.goesOnWithout(m) {
+		c.notify("%v; trying again in %v", cause, reviveEvery)
+		time.AfterFunc(reviveEvery, func() { c.reviveIfFailed(m) })
+		return
+	}
 	// Otherwise the cluster stops, and gives the cause then.
 	if !c.options.StopOnDeath && (c.resumed || c.isPublished()) {
 		c.notify("%v; 'levee fault restart %s' starts it again", cause, m.who)
@@ -150,6 +164,15 @@ func (c *Cluster) mourn(m *member, cause error) {
 	select {
 	case c.deaths <- cause:
 	default:
+	}
+}
+
+// reviveIfFailed starts a member again, unless something else has started or removed it since it failed.
+func (c *Cluster) reviveIfFailed(m *member) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.failure != nil && c.ctx.Err() == nil && c.member(m.who) == m {
+		c.settle(m, m.faults.Revive(c.ctx))
 	}
 }
 
