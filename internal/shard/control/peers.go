@@ -35,6 +35,8 @@ const (
 type peer struct {
 	addr            message.Addr
 	owned, followed roster.Span
+	// mayDoze is set for a standby from when its link comes up until it first speaks.
+	mayDoze bool
 	// backAt is when it was first heard after a silence.
 	heardAt, backAt steady.Time
 	// echo is the steady time of its latest word, by its own clock, or 0 if it is silent.

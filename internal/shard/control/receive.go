@@ -75,6 +75,7 @@ func causeOf(m *message.Message) budget.Cause {
 
 // receiveFromPeer takes another control process's message. Only readings need the revisions to be current.
 func (n *Node) receiveFromPeer(p *peer, m *message.Message, current bool) {
+	n.meetOnceAwake(p, m)
 	switch {
 	case m.Leading != nil:
 		n.peers.hear(p, *m.Leading)
@@ -194,6 +195,9 @@ func (n *Node) Connected(now roster.Time, who message.Addr) {
 		n.duty.linkAsleep(who, true)
 	} else {
 		n.meet(who)
+	}
+	if p := n.peers.find(who); p != nil {
+		p.mayDoze = n.Plan.IsStandby(who.Index)
 	}
 }
 

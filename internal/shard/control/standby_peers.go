@@ -58,6 +58,14 @@ func (n *Node) callRoll() {
 	}
 }
 
+// meetOnceAwake meets a standby again at its first word. One that has lost its disk on duty counts as awake, and yet drops what it is asked until it is.
+func (n *Node) meetOnceAwake(p *peer, m *message.Message) {
+	if p.mayDoze && m.Revisions == nil {
+		p.mayDoze = false
+		n.meet(p.addr)
+	}
+}
+
 // watchStandby must be called once a heartbeat. It asks the shard's own for a sign of life, which also shows that this one lives.
 func (n *Node) watchStandby() {
 	own, now := n.peers.roll.own, n.clock.Steady()
