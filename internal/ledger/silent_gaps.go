@@ -70,10 +70,16 @@ func compareSilences(a, b excerpt.Silence) int {
 }
 
 // listSilences makes one gap of each run, among the part's other gaps, which are in order of time from firstGap on.
+// A sensor is not called silent at a time whose history is still to be read. The part is then unavailable.
 func (t *partBuilder) listSilences(firstGap int) {
+	from := t.From
+	if t.Facts.Unlisted && t.Facts.UnreadIn(t.From, t.To) {
+		from = t.Facts.UnreadUntil
+	}
 	switch {
+	case from > t.To:
 	case t.viewed != nil && len(t.viewed.listed.Runs) > 0:
-		source, cuts := t.cutView(t.ledger.slotWindow(t.viewedFrom, t.viewedTo))
+		source, cuts := t.cutView(t.ledger.slotWindow(min(max(from, t.viewedFrom), t.viewedTo), t.viewedTo))
 		if t.shared != nil && t.shared.TakesSilences {
 			t.place(t.shared.AddSilences(source, cuts), firstGap)
 		} else {
@@ -85,7 +91,7 @@ func (t *partBuilder) listSilences(firstGap int) {
 		t.placeAll(t.runs)
 		all := excerpt.Silences{Subregion: t.part.Subregion, Runs: t.runs}
 		var cuts []excerpt.Cut
-		cuts, t.part.Silent = t.cut(t.runs, t.ledger.slotWindow(t.From, t.To))
+		cuts, t.part.Silent = t.cut(t.runs, t.ledger.slotWindow(from, t.To))
 		all.MergeInto(t.answer, t.place(cuts, firstGap))
 	}
 }

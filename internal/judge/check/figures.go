@@ -42,6 +42,7 @@ type figures struct {
 	windows map[int64]*Spread
 	// answering holds when a repaired storage node was next seen to answer.
 	answering  map[*fault]api.Time
+	takeover   takeover
 	detection  detection
 	challenges challenges
 	// story is nil unless the run is one.
@@ -68,7 +69,7 @@ func (s *watchedTimes) cover(taken api.Time) bool {
 func newFigures(h *history) *figures {
 	m := &figures{
 		history: h, result: newResult(h.options.Calm), since: h.options.Since.Stamp(),
-		windows: map[int64]*Spread{}, answering: map[*fault]api.Time{}, detection: newDetection(h), challenges: newChallenges(h.scope),
+		windows: map[int64]*Spread{}, answering: map[*fault]api.Time{}, takeover: takeover{}, detection: newDetection(h), challenges: newChallenges(h.scope),
 		story: newChronicle(h),
 	}
 	m.result.Districts = newDistricts(h.options.Flooding)
@@ -146,7 +147,7 @@ func (m *figures) part(p *part, measured bool) {
 			m.answering[f] = p.received
 		}
 	}
-	if !measured {
+	if m.noteTakeover(p); !measured {
 		return
 	}
 	for i := range p.gaps {
@@ -218,6 +219,7 @@ func (m *figures) sum() *Result {
 	for s := range m.history.scope.All {
 		m.recoveries(&r, &m.history.subregions[s])
 	}
+	m.sumTakeover(&r)
 	m.detection.sum(&r)
 	r.Challenges = m.challenges.sum()
 	r.conclude()
@@ -300,6 +302,7 @@ func (m *figures) settle(result *Result, r *reading) {
 	}
 	flooding, due := m.history.options.Flooding, r.time+millis(cmp.Or(m.history.options.Lag, usualLag))
 	if flooding.excuses(s, interval{r.time, r.time + surfaceTarget}) {
+		m.surfacedInLostShard(result, r)
 		return
 	}
 	if due < m.history.latest-second && m.history.healthy(s, interval{r.time, due}) {

@@ -34,6 +34,7 @@ type Result struct {
 	HealthyWatermarkLag Spread `json:"watermark_lag_healthy"`
 	Waits               Waits  `json:"query_wait"`
 	Recovery            Spread `json:"recovery"`
+	Takeover            Spread `json:"takeover"`
 	Askers              Askers `json:"askers"`
 
 	// Districts is empty without a flood. WorstSurface is taken from it.
@@ -87,6 +88,8 @@ type Surface struct {
 	NodeDown Spread `json:"node_down"`
 	// Repaired is for readings taken from 10 s to 5 min after their storage node was repaired.
 	Repaired Spread `json:"repaired"`
+	// LostShard is for readings taken in a lost shard before its takeover was due. They are in none of the others.
+	LostShard Spread `json:"lost_shard"`
 }
 
 // Waits are the staff's, and count from when each query was due. An error is Infinite.
@@ -205,6 +208,7 @@ func (r *Result) spreads() []*Spread {
 		&r.Surface.All, &r.Surface.Attacked, &r.Surface.NodeDown, &r.WatermarkLag, &r.HealthyWatermarkLag,
 		&r.StreamSurface.All, &r.StreamSurface.Attacked, &r.StreamSurface.NodeDown, &r.Surface.Repaired, &r.StreamSurface.Repaired,
 		&r.Waits.All, &r.Waits.Starved, &r.Waits.Elsewhere, &r.Waits.Late, &r.Recovery,
+		&r.Takeover, &r.StreamSurface.LostShard,
 	}
 }
 

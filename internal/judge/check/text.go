@@ -70,6 +70,7 @@ func (r *Result) Summary() string {
 	spread("    attacked", &r.StreamSurface.Attacked)
 	spread("    node down", &r.StreamSurface.NodeDown)
 	spread("    repaired", &r.StreamSurface.Repaired)
+	spread("    lost shard", &r.StreamSurface.LostShard)
 	b.WriteString(r.Streams.String())
 	spread("watermark lag", &r.WatermarkLag)
 	spread("  healthy", &r.HealthyWatermarkLag)
@@ -83,6 +84,7 @@ func (r *Result) Summary() string {
 	}
 	b.WriteString(r.Askers.String())
 	spread("recovery", &r.Recovery)
+	spread("takeover", &r.Takeover)
 	b.WriteString(Line("answers", "%s", LabelShares(r.Labels)))
 	b.WriteString(Line("parts", "%s", LabelShares(r.Parts)))
 	b.WriteString(Line("alarms", "%d danger, %d misbehaviour (%d false), %d silence, %d node-down, %d other",

@@ -26,6 +26,8 @@ type Facts struct {
 	Audited roster.Time
 	// The sealed history of the times from UnreadFrom up to UnreadUntil has not all been read.
 	UnreadFrom, UnreadUntil roster.Time
+	// Unlisted says that no sensor is called silent up to then. The proofs of earlier releases lack it.
+	Unlisted bool `cbor:",omitempty"`
 	// Undecided, unless it is 0, is the time from which sensors that the plan lacks may turn out to owe slots here.
 	Undecided roster.Time `cbor:",omitzero"`
 	// Keyless, unless it is 0, is the time up to which the sensors of an added subregion had no keys. It begins only then.

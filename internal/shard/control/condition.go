@@ -76,7 +76,8 @@ func (a *assessor) facts(sub *subregion) availability.Facts {
 		expired = max(expired, a.plan.PeriodStart(floor))
 	}
 	return availability.Facts{Lost: a.office.LostTimes(), Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep && !a.awaitsWitness(), Audited: a.auditor.Audited(sub.view),
-		Expired: expired, UnreadFrom: unreadFrom, UnreadUntil: unreadUntil, Undecided: a.undecided(sub), Keyless: a.revoker.KeylessUntil(sub.view), Withholding: sub.withholding()}
+		Expired: expired, UnreadFrom: unreadFrom, UnreadUntil: unreadUntil, Unlisted: unreadFrom < unreadUntil,
+		Undecided: a.undecided(sub), Keyless: a.revoker.KeylessUntil(sub.view), Withholding: sub.withholding()}
 }
 
 // awaitsWitness reports whether the sensors have yet to show that the clock tells the present. While no slot is due, no part is vouched for anyway.
