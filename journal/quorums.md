@@ -68,14 +68,14 @@ It cannot pass that token's actions on to a shard that has heard, which refuses 
 The first idea was that a standby is a partner from when it records its waking until it records its sleep. That fails when a partition only looks like a loss. The replicas are cut off from storage, so they
 cannot read that it has woken. They hold a lock-out by A between the two of them, and the standby goes by storage, which lacks it.
 
-So **a standby is always a partner, awake or not.** It keeps its revisions current anyway. Asleep, it answers a list at once that it has nothing, which is true since it sleeps only after it has handed everything over.
+So **a standby is always a partner, awake or not.** It keeps its revisions current anyway. Asleep, it has nothing to list, since it sleeps only after it has handed everything over. [The standby's entry](standby.md) has the rest.
 
 - It may be left out of a quorum only if most of the shard's storage nodes, asked since the question arose, have no waking without a sleep. It records both on most of them, and confirms nothing before.
   That holds for those who *read*. A always needs it, since it may wake later.
 - When it wakes it is a process that has been away, with its disk: a storage node will do, and it waits for no dead replica. With a new disk it takes only the built-in tokens until a replica answers or is replaced.
 - A few machines carry all standbys, so one dead machine must block no shard. It does not: B holds without it, and a new disk leaves it out by the first rule, once a replica that has kept its disk has answered.
   Only a shard that has also lost most of its storage is named, or refuses named tokens on a new disk while its twin takes them.
-- An enrolment that two holders confirm needs every replica, and so needs the standby too, which keeps the record while it sleeps.
+- An enrolment that two holders confirm needs every replica, and the standby while it is awake. One that sleeps keeps no record, so it is then as a replica that has lost its disk. With both replicas and both those holders away, it cannot vouch for the subregion anyway.
 - It confirms together with a replica only if the two are on different machines.
 
 ## A change of the plan
