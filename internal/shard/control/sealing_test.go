@@ -231,7 +231,7 @@ func TestAnEmptyControlAnswersOnlyForWhatItHasRead(t *testing.T) {
 		return m
 	}
 	b.wipeControls()
-	if p := b.expect(b.ask(2), api.Unavailable, 0, perSubregion/2).Subregions[0]; !strings.Contains(p.Reason, "history") {
+	if p := b.expect(b.ask(2), api.Unavailable, 0, 0).Subregions[0]; !strings.Contains(p.Reason, "history") {
 		t.Errorf("the reason is %q", p.Reason)
 	}
 	later := b.above80(2)
@@ -260,7 +260,7 @@ func TestASpareHeardOnlyInUnreadHistoryBlocksComplete(t *testing.T) {
 	b.wipeControls()
 	recent := b.above80(2)
 	recent.Kind, recent.From = b.plan.Kind(spare), b.now.Add(-time.Minute)
-	b.expect(b.askAt(0, recent), api.Unavailable, 0, 1)
+	b.expect(b.askAt(0, recent), api.Unavailable, 0, 0)
 	b.tamper = nil
 	b.run(20 * time.Second)
 	b.expect(b.askAt(0, recent), api.GapsExplained, 0, 1)
