@@ -80,6 +80,8 @@ type Watcher struct {
 	awaitedBeats int
 	// controls are the other control processes that this one is told of, by index.
 	controls map[int]*controlHealth
+	// gateways are those that it is told of, by number.
+	gateways map[int]*health
 }
 
 // subregionState is the watcher's record of one subregion.
@@ -105,7 +107,8 @@ func (t states) of(sub *watched.Subregion) *subregionState { return &t.all[sub.I
 // New returns a watcher. It is given the danger rules with which the network began.
 func New(e watched.Env, rules *danger.Book, host Host) *Watcher {
 	w := &Watcher{plan: e.Plan, index: e.Index, clock: e.Clock, process: e.Process, layout: e.Layout, ledger: e.Ledger, revisions: e.Revisions,
-		office: e.Office, host: host, states: states{e.Layout.Followed.First, make([]subregionState, e.Layout.Followed.Len())}, vitals: map[message.Addr]api.Vitals{}, controls: map[int]*controlHealth{}}
+		office: e.Office, host: host, states: states{e.Layout.Followed.First, make([]subregionState, e.Layout.Followed.Len())}, vitals: map[message.Addr]api.Vitals{}, controls: map[int]*controlHealth{},
+		gateways: map[int]*health{}}
 	w.census = newCensus(e.Plan, e.Ledger)
 	w.danger = dangerMonitor{timing: timing{e.Plan}, ledger: e.Ledger, census: w.census, owned: e.Layout.Owned, reviews: make([]review, e.Layout.Owned.Len()),
 		judge:    newDangerJudge(e.Plan, e.Ledger, e.Layout.Owned, e.Layout.Followed),

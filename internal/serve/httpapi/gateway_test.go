@@ -303,3 +303,20 @@ func TestAWideStreamThroughAGatewayLosesNoRowWhenAReplicaDies(t *testing.T) {
 	}
 	t.Error("the stream has not gone on")
 }
+
+func TestADeadGatewayHasAnAlarmUntilItIsBack(t *testing.T) {
+	t.Parallel()
+	w := newNation(t, 5)
+	w.hurry.Store(int64(3 * time.Millisecond))
+	inBackground(t, w.servers[2].watchControls)
+	alarmed := func() bool { return slices.Contains(w.servers[2].alarmedControls(), "gateway 1") }
+	w.killGateway(1)
+	w.eventually("it has an alarm", alarmed)
+	if list := must(w.viaGateway(0, viewerToken).AlarmsByDistrict(t.Context(), 5)); !slices.ContainsFunc(list.Alarms, func(a api.Alarm) bool {
+		return a.Kind == api.ControlDown && slices.Equal(a.Processes, []string{"gateway 1"})
+	}) {
+		t.Errorf("the list is %+v", list)
+	}
+	w.gateways[1].killed.Store(false)
+	w.eventually("that has closed", func() bool { return !alarmed() })
+}

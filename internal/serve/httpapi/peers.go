@@ -38,7 +38,7 @@ type peers struct {
 	ca       string
 	// certified is set where each process has its own certificate, which a rekey replaces.
 	certified bool
-	// gatewayStates is by number, and only a gateway fills it in.
+	// gatewayStates is by number.
 	states, gatewayStates *controlStates
 	failures              prometheus.Counter
 	log                   *slog.Logger

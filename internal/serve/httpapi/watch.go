@@ -37,6 +37,9 @@ func (s *Server) watchControls(ctx context.Context) {
 	defer watchers.Wait()
 	watchers.Go(func() { s.followRecords(ctx) })
 	watchers.Go(func() { s.followOpenAlarms(ctx) })
+	for number := s.shard; number < len(s.peers.clients().config.Gateways); number += s.Plan.Shards() {
+		watchers.Go(func() { s.watchForDeadGateway(ctx, number) })
+	}
 	for stop := map[int]context.CancelFunc{}; ; {
 		wanted := s.controlsToWatch()
 		for _, index := range wanted {
@@ -59,6 +62,22 @@ func (s *Server) watchControls(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-bell.Next(lookFurtherEvery):
+		}
+	}
+}
+
+// watchForDeadGateway has the node raise a gateway's alarm. The gateways are dealt out to the shards for that.
+func (s *Server) watchForDeadGateway(ctx context.Context, number int) {
+	for {
+		answers := s.peers.gatewayStates.ask(ctx, s.peers.clients().of(gatewayIndex(number)), number, s.peers.patience)
+		if ctx.Err() != nil {
+			return
+		}
+		s.Node.SawGateway(s.Now(), number, answers)
+		s.Wake()
+		select {
+		case <-ctx.Done():
+		case <-time.After(askReplicaEvery):
 		}
 	}
 }

@@ -57,6 +57,13 @@ func (n *Node) SawControl(now roster.Time, index int, answers bool) {
 	n.watcher.WatchControl(index, answers || !n.reopening.latest().HasControl(index))
 }
 
+// SawGateway is SawControl for a gateway.
+func (n *Node) SawGateway(now roster.Time, number int, answers bool) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	n.watcher.WatchGateway(number, answers)
+}
+
 // MissedControl counts the silence of a process that another is to tell of, in case that one fails before it has.
 func (n *Node) MissedControl(now roster.Time, index int) {
 	n.lock(now)
