@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
 
@@ -68,6 +69,20 @@ func (c *Core) States() (all []State) {
 		}
 	}
 	return all
+}
+
+// Offer returns the earliest of the watermarks that some shards offer in their pulses, each by the replica that would be asked. It is 0 unless all offer one.
+func (c *Core) Offer(now steady.Time, shards []int) roster.Time {
+	earliest := roster.Never
+	for _, shard := range shards {
+		unasked := leg{replicas: c.replicasOf(shard)}
+		r := unasked.nextReplica(now)
+		if r == nil {
+			return 0
+		}
+		earliest = min(earliest, r.pulse.Offer)
+	}
+	return earliest
 }
 
 // RoundTrip returns the longest that any process which is watched has to a storage node.

@@ -55,6 +55,8 @@ type joining struct {
 	rows   *excerpt.List
 	// keepsList is false if the caller needs all rows among the answer's Readings.
 	keepsList bool
+	// hasty is set once the query is being asked again, at its earliest watermark.
+	hasty bool
 }
 
 // terms is a query as it is sent, and the watermark that it came with.
@@ -80,7 +82,7 @@ func (j *Joiner) Answer(q query.Query, limits Limits, a *api.Answer, rows *excer
 	if err := x.settle(); err != nil || !j.Hasty(a, x.earliest) {
 		return err
 	}
-	x.query.Watermark = x.earliest
+	x.query.Watermark, x.hasty = x.earliest, true
 	return x.settle()
 }
 
@@ -137,7 +139,7 @@ func (x *joining) shape() string {
 	if q.Sliding {
 		q.EndAt(q.To - q.From)
 	}
-	return fmt.Sprint(api.Subregions(x.query.Subregions), x.limits, x.query.Watermark == x.earliest, string(codec.Encode(&q)))
+	return fmt.Sprint(api.Subregions(x.query.Subregions), x.limits, x.hasty, string(codec.Encode(&q)))
 }
 
 // shareOfRoom returns the entries that one shard may send at first.

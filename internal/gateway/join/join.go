@@ -27,6 +27,8 @@ type Front interface {
 	// Now reads its clock. Unchecked is that of a control.Node.
 	Now() roster.Time
 	Unchecked(now roster.Time) roster.Time
+	// Offer is that of the core.
+	Offer(shards []int) roster.Time
 	// Ask waits for the shards' replies. It fails if the client has gone.
 	Ask(*gateway.Request) (*gateway.Result, error)
 	// Hold says what memory the query now has: an answer, its rows and so many more bytes. It fails if there is no room.

@@ -26,9 +26,10 @@ const start, now = roster.Time(1000 * time.Hour), roster.Time(1001 * time.Hour)
 type shards struct {
 	plan *roster.Plan
 	// parts, if set, adds to a shard's answer. failures has the replies of those that give none.
-	parts    func(shard int, a *api.Answer, rows *excerpt.List)
-	failures map[int]gateway.Reply
-	offers   map[int]roster.Time
+	parts        func(shard int, a *api.Answer, rows *excerpt.List)
+	failures     map[int]gateway.Reply
+	offers       map[int]roster.Time
+	offeredAhead roster.Time
 	// subregions is what the shards' plan has, and rounds the kind of each request so far.
 	subregions int
 	rounds     []string
@@ -46,6 +47,7 @@ func newShards(count int) *shards {
 
 func (s *shards) Now() roster.Time                             { return now }
 func (s *shards) Unchecked(roster.Time) roster.Time            { return 0 }
+func (s *shards) Offer([]int) roster.Time                      { return s.offeredAhead }
 func (s *shards) ShortOfCPU() bool                             { return false }
 func (s *shards) Hold(*api.Answer, *excerpt.List, int64) error { return nil }
 
@@ -136,7 +138,9 @@ func TestHowManyRoundsAQueryTakesAndWhichWatermarkItGets(t *testing.T) {
 	}
 	check("one shard", 1, s.offers[0], AnswerKind)
 	check("three", 5, s.offers[1], OfferKind, AnswerKind)
-	check("four", 7, earliest, AnswerKind)
+	check("four that have offered none", 7, earliest, AnswerKind)
+	s.offeredAhead = now.Add(-7 * time.Second)
+	check("four", 7, s.offeredAhead, AnswerKind)
 	s.parts = func(_ int, a *api.Answer, _ *excerpt.List) {
 		if at := now.Add(-5 * time.Second).Stamp(); a.Watermark > at {
 			a.Gaps = append(a.Gaps, api.Gap{Subregion: a.Subregions[0].Subregion, From: at, To: at})

@@ -12,7 +12,8 @@ import (
 )
 
 // A query comes with the earliest watermark that an answer may have, which is lag behind the clock. One about a few shards,
-// as a district's is, first asks them how much later it can be. A wider one keeps it, and so takes one round. See journal/fan-out.md.
+// as a district's is, first asks them how much later it can be. A wider one goes by what their pulses offer for any query, and so
+// takes one round. That watermark is a few seconds older. See journal/fan-out.md.
 
 // OfferKind is the question for the latest watermark that a shard allows. Its body is a query.Query and its reply a roster.Time, in CBOR.
 const OfferKind = "offer"
@@ -27,7 +28,13 @@ const (
 // Date gives a query the watermark that all its shards will use. It keeps the one that it has unless each makes an offer in time.
 func (j *Joiner) Date(q *query.Query) error {
 	shares := query.Split(j.Plan, q.Subregions)
+	latest := query.Instant(j.Now().Stamp()) // a shard's clock may be a little ahead
 	if len(shares) > mostOffering {
+		shards := make([]int, len(shares))
+		for i, share := range shares {
+			shards[i] = share.Shard
+		}
+		q.Watermark = max(q.Watermark, min(latest, j.Offer(shards)))
 		return nil
 	}
 	result, err := j.ask(&gateway.Request{Kind: OfferKind, Patience: offerPatience}, shares, func(subregions []int) []byte {
@@ -38,11 +45,10 @@ func (j *Joiner) Date(q *query.Query) error {
 	if err != nil {
 		return err
 	}
-	watermark := query.Instant(j.Now().Stamp()) // a shard's clock may be a little ahead
 	for i := range result.Replies {
-		watermark = min(watermark, offerIn(&result.Replies[i]))
+		latest = min(latest, offerIn(&result.Replies[i]))
 	}
-	q.Watermark = max(q.Watermark, watermark)
+	q.Watermark = max(q.Watermark, latest)
 	return nil
 }
 

@@ -94,6 +94,8 @@ type Pulse struct {
 	// Clock is its clock, or 0 unless that is known to be right. Revisions is the digest of its revisions.
 	Clock     roster.Time
 	Revisions revision.ID
+	// Offer is a watermark that any query about its shard could have had a moment ago, or 0.
+	Offer roster.Time
 }
 
 // Question asks one shard for something. The link and the gateway's core carry any kind alike.

@@ -21,8 +21,9 @@ type controlHost struct {
 	front
 	control *control.Node
 	// going is its clock, as the daemon has it.
-	going func() roster.Time
-	judge *outlet.Judge
+	going  func() roster.Time
+	judge  *outlet.Judge
+	offers *outlet.Offers
 	// trunks are the links that fronts have opened to it.
 	trunks   []*trunk
 	tickedAt roster.Time
@@ -53,6 +54,7 @@ func (h *controlHost) open() (_ message.Node, err error) {
 		return nil, err
 	}
 	h.judge = outlet.NewJudge(h.control)
+	h.offers = &outlet.Offers{Go: h.setAside}
 	h.openCore()
 	h.control.Listen(func(news []query.News) {
 		if h.sim.options.News != nil {

@@ -83,6 +83,18 @@ func TestAWideQueryLosesLittleToOnePoorProcess(t *testing.T) {
 	}
 }
 
+func TestAWideQueryGetsTheWatermarkThatItsShardsHaveOffered(t *testing.T) {
+	t.Parallel()
+	s := wideLevee(t, "")
+	watchUntil(t, s, 60*time.Second, func() {})
+	for _, x := range askEvery50ms(t, s, 0, wholeLevee, 70*time.Second) {
+		// A round takes one trip between the sites, since one replica probes for both.
+		if a := x.Answer; a == nil || a.Label != api.Complete || a.To-a.Watermark > 10_000 || x.Received.Sub(x.Sent) >= 40*time.Millisecond {
+			t.Fatalf("after %v the query gets %q, %+v", x.Received.Sub(x.Sent), x.Error, a)
+		}
+	}
+}
+
 func TestWithEveryGatewayDeadAShardAnswersAcrossItsBorders(t *testing.T) {
 	t.Parallel()
 	s := wideLevee(t, "")

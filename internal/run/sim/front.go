@@ -117,6 +117,8 @@ func (j joinFront) Unchecked(now roster.Time) roster.Time {
 	return now
 }
 
+func (j joinFront) Offer(shards []int) roster.Time { return j.entry.fan.Offer(j.sim.steady(), shards) }
+
 func (j joinFront) ShortOfCPU() bool { return false }
 
 func (j joinFront) Hold(*api.Answer, *excerpt.List, int64) error { return nil }

@@ -122,7 +122,9 @@ func (t *trunk) Send(m *message.Up) {
 }
 
 // Pulse implements outlet.Host.
-func (t *trunk) Pulse() *message.Pulse { return outlet.PulseOf(t.far.control, t.far.time()) }
+func (t *trunk) Pulse() *message.Pulse {
+	return outlet.PulseOf(t.far.control, t.far.time(), t.far.offers)
+}
 
 // Answer implements outlet.Host, as a server does but for its admission.
 func (t *trunk) Answer(q *message.Question) (ended func()) {

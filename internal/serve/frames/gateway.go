@@ -12,6 +12,7 @@ import (
 
 	"example.com/levee/internal/gateway"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 )
 
@@ -78,6 +79,12 @@ func (g *Gateway) States() []gateway.State {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.core.States()
+}
+
+// Offer is the core's.
+func (g *Gateway) Offer(shards []int) (offer roster.Time) {
+	g.call(func(now steady.Time) { offer = g.core.Offer(now, shards) })
+	return offer
 }
 
 // RoundTrip is the core's, as of the last result. It takes no lock.

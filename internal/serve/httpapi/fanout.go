@@ -36,6 +36,8 @@ func (f front) Now() roster.Time { return f.server.Now() }
 
 func (f front) Unchecked(now roster.Time) roster.Time { return f.server.own.Unchecked(now) }
 
+func (f front) Offer(shards []int) roster.Time { return f.server.fan.Offer(shards) }
+
 func (f front) ShortOfCPU() bool { return f.server.shedder.Shedding() }
 
 // Ask holds no core while it waits, and returns holding one.

@@ -128,7 +128,7 @@ func (s *Server) headOf(c *call) message.Head {
 
 // Pulse implements frames.Shard.
 func (s shardEnd) Pulse() *message.Pulse {
-	pulse := linkend.PulseOf(s.Node, s.Now())
+	pulse := linkend.PulseOf(s.Node, s.Now(), &s.offers)
 	pulse.Revisions = s.Revisions.State().Digest
 	if now := s.Now(); s.Node.SurelyInStep(now) {
 		pulse.Clock = now

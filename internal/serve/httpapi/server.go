@@ -24,6 +24,7 @@ import (
 	"example.com/levee/internal/serve/frames"
 	"example.com/levee/internal/serve/keeper"
 	"example.com/levee/internal/shard/control"
+	linkend "example.com/levee/internal/shard/outlet"
 )
 
 // Options is what a Server needs from its process.
@@ -136,6 +137,7 @@ type Server struct {
 	fan        *frames.Gateway
 	questions  map[string]question
 	slowShards slowShards
+	offers     linkend.Offers
 	places     join.Places
 	// closing ends when Close is called.
 	closing context.Context
@@ -186,6 +188,7 @@ func newServer(o Options, shard int, own ownShard) (*Server, error) {
 	s.saving = make(chan struct{}, 1)
 	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
 	s.fan = s.newGateway()
+	s.offers.Go = func(work func()) { go work() }
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.lists.begin()
 	s.peers = newPeers(&s.Options, shard)

@@ -7,8 +7,8 @@ import (
 )
 
 // PulseOf returns a node's pulse, but for its load. It takes no turn at the node's lock.
-func PulseOf(n *control.Node, now roster.Time) *message.Pulse {
-	return &message.Pulse{Rank: RankOf(n), Backlog: n.Unentered(now), RoundTrip: n.RoundTrip()}
+func PulseOf(n *control.Node, now roster.Time, offers *Offers) *message.Pulse {
+	return &message.Pulse{Rank: RankOf(n), Backlog: n.Unentered(now), RoundTrip: n.RoundTrip(), Offer: offers.Latest(n, now)}
 }
 
 // RankOf returns a node's rank, whatever it is asked.
