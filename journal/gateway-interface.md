@@ -4,7 +4,7 @@
 
 Every control process is a front end for the whole network. It has its own failure detector, hub and mirrors, and some 25 kinds of remote call, in HTTP handlers that the simulator cannot run.
 [Lists and actions are now local](local-actions.md), but each process still watches every other. Gateways will take all of that over, and several people must be able to build them at once.
-This entry fixes what passes between the two. None of it is built.
+This entry fixes what passes between the two. [The fan-out](fan-out.md) says what was built, and where and why that differs.
 
 ## The connection
 

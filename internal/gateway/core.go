@@ -57,7 +57,7 @@ func New(o Options) *Core {
 
 // Watch has the core keep links to a shard's replicas, and follow their pulses. Asking the shard something does so too.
 func (c *Core) Watch(now steady.Time, shard int) {
-	for _, r := range c.replicasOf(shard) {
+	for _, r := range c.replicasOf(now, shard) {
 		c.watch(now, r, watchIdleEvery)
 	}
 	c.wakeBy(now.Add(watchIdleEvery))

@@ -251,8 +251,8 @@ func TestAShardThatHasHungIsAskedAgainSoonAfterItWakes(t *testing.T) {
 	r.run(time.Minute)
 	r.processes[1].hung = false
 	r.run(patience + steady.Lapse + steady.Moment)
-	if reply, _ := r.ask(); reply.Outcome != Answered || r.core.States()[0].Rank != message.Silent || r.core.States()[1].Rank != message.Fit {
-		t.Errorf("the outcome is %d, and the states are %+v", reply.Outcome, r.core.States())
+	if reply, _ := r.ask(); reply.Outcome != Answered || r.core.Reach(r.now).States[0].Rank != message.Silent || r.core.Reach(r.now).States[1].Rank != message.Fit {
+		t.Errorf("the outcome is %d, and the states are %+v", reply.Outcome, r.core.Reach(r.now).States)
 	}
 }
 

@@ -38,6 +38,8 @@ type replica struct {
 	contact      contact
 	// pulse is the last that came on the present link, or the zero Pulse.
 	pulse message.Pulse
+	// pulseAt is when that was asked for. servedAt is when the replica was last known to serve, or else first watched.
+	pulseAt, servedAt steady.Time
 	// watchedAt is when the last Watch was sent, and owesPulse says that it has yet to be answered.
 	watchedAt steady.Time
 	owesPulse bool
@@ -50,32 +52,11 @@ type replica struct {
 	unacknowledged int
 }
 
-// State is what a core knows of one control process.
-type State struct {
-	Control, Shard int
-	// Pulse is the last that came. Its rank is Silent if the process does not answer.
-	message.Pulse
-	// Heard is false until the process has answered or failed to.
-	Heard bool
-}
-
-// States returns one for each control process that is watched, in order.
-func (c *Core) States() (all []State) {
-	for _, r := range c.replicas {
-		if r != nil {
-			state := State{Control: r.index, Shard: r.shard, Pulse: r.pulse, Heard: r.contact != untried}
-			state.Rank = r.rank()
-			all = append(all, state)
-		}
-	}
-	return all
-}
-
 // Offer returns the earliest of the watermarks that some shards offer in their pulses, each by the replica that would be asked. It is 0 unless all offer one.
 func (c *Core) Offer(now steady.Time, shards []int) roster.Time {
 	earliest := roster.Never
 	for _, shard := range shards {
-		unasked := leg{replicas: c.replicasOf(shard)}
+		unasked := leg{replicas: c.replicasOf(now, shard)}
 		r := unasked.nextReplica(now)
 		if r == nil {
 			return 0
@@ -96,7 +77,7 @@ func (c *Core) RoundTrip() (longest time.Duration) {
 }
 
 // replicasOf returns a shard's, in the order of preference.
-func (c *Core) replicasOf(shard int) []*replica {
+func (c *Core) replicasOf(now steady.Time, shard int) []*replica {
 	indexes := c.Replicas(shard)
 	all := make([]*replica, len(indexes))
 	for i, index := range indexes {
@@ -104,7 +85,7 @@ func (c *Core) replicasOf(shard int) []*replica {
 			c.replicas = append(c.replicas, make([]*replica, missing)...)
 		}
 		if c.replicas[index] == nil {
-			c.replicas[index] = &replica{index: index, shard: shard}
+			c.replicas[index] = &replica{index: index, shard: shard, servedAt: now}
 		}
 		all[i] = c.replicas[index]
 	}
@@ -152,9 +133,12 @@ func (c *Core) hangUp(now steady.Time, r *replica) {
 func (r *replica) hear(now steady.Time, pulse *message.Pulse) {
 	if pulse != nil && r.owesPulse {
 		r.noteDelay(now.Sub(r.watchedAt))
-		r.pulse, r.owesPulse = *pulse, false
+		r.pulse, r.pulseAt, r.owesPulse = *pulse, r.watchedAt, false
 	}
 	r.contact, r.heardAt = answering, now
+	if r.pulse.Rank < message.CutOff {
+		r.servedAt = now
+	}
 }
 
 // noteDelay takes the time that a pulse has taken. One stall counts against a replica for some dozens of pulses.

@@ -127,7 +127,7 @@ func (c *Core) send(now steady.Time, f *flight) {
 	c.flights = append(c.flights, f)
 	f.sentAt, f.unsettled = now, len(f.request.Shares)
 	for _, share := range f.request.Shares {
-		f.legs = append(f.legs, &leg{flight: f, body: share.Body, replicas: c.replicasOf(share.Shard), reply: Reply{Shard: share.Shard}})
+		f.legs = append(f.legs, &leg{flight: f, body: share.Body, replicas: c.replicasOf(now, share.Shard), reply: Reply{Shard: share.Shard}})
 	}
 	if len(f.legs) == 0 {
 		c.land(now, f)

@@ -240,8 +240,6 @@ func (n *Node) Receive(now roster.Time, from message.Addr, m *message.Message) {
 		n.takeRecall(from, m.Recall.From)
 	case m.Leave != nil:
 		n.leaveChain(*m.Leave)
-	case m.Errand != nil && n.Plan.HasControl(m.Errand.To) && n.Plan.Reaches(m.Errand.To, n.Index):
-		n.Out.Send(message.ControlAddr(m.Errand.To), m)
 	}
 }
 

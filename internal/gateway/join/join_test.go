@@ -148,7 +148,7 @@ func TestHowManyRoundsAQueryTakesAndWhichWatermarkItGets(t *testing.T) {
 	}
 	check("a gap that is not yet overdue", 3, earliest, OfferKind, AnswerKind, AnswerKind)
 	s.parts, s.failures = nil, map[int]gateway.Reply{1: {}}
-	check("a shard that makes no offer", 3, earliest, OfferKind, AnswerKind)
+	check("a shard that makes no offer", 3, s.offeredAhead, OfferKind, AnswerKind)
 }
 
 func TestAQueryAboutAllSubregionsIsRefusedOnceTheNetworkHasMore(t *testing.T) {

@@ -1,8 +1,6 @@
 package join
 
 import (
-	"time"
-
 	"example.com/levee/api"
 	"example.com/levee/internal/gateway"
 	"example.com/levee/internal/ledger/query"
@@ -18,46 +16,42 @@ import (
 // OfferKind is the question for the latest watermark that a shard allows. Its body is a query.Query and its reply a roster.Time, in CBOR.
 const OfferKind = "offer"
 
-const (
-	// mostOffering is the most shards whose offers are asked for.
-	mostOffering = 3
-	// offerPatience is short, since an offer takes no storage node.
-	offerPatience = 50 * time.Millisecond
-)
+// mostOffering is the most shards whose offers are asked for.
+const mostOffering = 3
 
-// Date gives a query the watermark that all its shards will use. It keeps the one that it has unless each makes an offer in time.
+// Date gives a query the watermark that all its shards will use. That is at least the one that it has.
 func (j *Joiner) Date(q *query.Query) error {
 	shares := query.Split(j.Plan, q.Subregions)
 	latest := query.Instant(j.Now().Stamp()) // a shard's clock may be a little ahead
+	var unasked []int
 	if len(shares) > mostOffering {
-		shards := make([]int, len(shares))
-		for i, share := range shares {
-			shards[i] = share.Shard
+		for _, share := range shares {
+			unasked = append(unasked, share.Shard)
 		}
-		q.Watermark = max(q.Watermark, min(latest, j.Offer(shards)))
-		return nil
+	} else {
+		// An offer takes no storage node, so it gets less time than one does.
+		result, err := j.ask(&gateway.Request{Kind: OfferKind, Patience: j.Plan.Deadline / 2}, shares, func(subregions []int) []byte {
+			part := *q
+			part.Subregions, part.Bordering, part.Held = subregions, nil, nil
+			return codec.Encode(&part)
+		})
+		if err != nil {
+			return err
+		}
+		for i := range result.Replies {
+			var offer roster.Time
+			if reply := &result.Replies[i]; reply.Outcome == gateway.Answered && codec.Decode(reply.Body, &offer) == nil {
+				latest = min(latest, offer)
+			} else {
+				unasked = append(unasked, reply.Shard)
+			}
+		}
 	}
-	result, err := j.ask(&gateway.Request{Kind: OfferKind, Patience: offerPatience}, shares, func(subregions []int) []byte {
-		part := *q
-		part.Subregions, part.Bordering, part.Held = subregions, nil, nil
-		return codec.Encode(&part)
-	})
-	if err != nil {
-		return err
-	}
-	for i := range result.Replies {
-		latest = min(latest, offerIn(&result.Replies[i]))
+	if len(unasked) > 0 {
+		latest = min(latest, j.Offer(unasked))
 	}
 	q.Watermark = max(q.Watermark, latest)
 	return nil
-}
-
-// offerIn returns 0 for a reply that has none.
-func offerIn(reply *gateway.Reply) (offer roster.Time) {
-	if reply.Outcome == gateway.Answered {
-		_ = codec.Decode(reply.Body, &offer)
-	}
-	return offer
 }
 
 // Hasty is query.Hasty, for an answer to a query that came with the earliest watermark.

@@ -98,9 +98,6 @@ func (a Authority) Key() ed25519.PublicKey { return publicOf(a.Signer()) }
 // Signer returns the key that signs the control center's records and answers.
 func (a Authority) Signer() ed25519.PrivateKey { return a.Secret.derive("authority", 0).signer() }
 
-// Errands returns the key of what control processes tell each other by way of a storage node.
-func (a Authority) Errands() *MAC { return NewMAC(a.Secret.derive("errands", 0)) }
-
 // Storage returns the first keys of storage node n in a network of format 1,
 // whose signing keys did not come from the Root.
 func (a Authority) Storage(n int) Storage {

@@ -27,7 +27,7 @@ const (
 	ForDigest
 	ForReceipt
 	ForCustody
-	ForErrand
+	_ // an earlier release had a purpose here, and sensors know the later ones by their numbers
 	ForLoneCustody
 	ForWait
 )

@@ -28,8 +28,6 @@ const (
 	maxHorizon = 256 << 10
 	// maxStatus is the most holdings with the most tips, and maxOther the frame of any kind that has no bound of its own.
 	maxStatus, maxOther = 16 << 10, 64 << 10
-	// maxErrand has room for the numbers of a thousand shards.
-	maxErrand = 4 << 10
 	// envelope is more than any message adds to its contents.
 	envelope = 1 << 10
 )
@@ -114,8 +112,6 @@ func (m *Message) Bounded() bool {
 		return len(a.Statement) <= signedlog.MaxStatementSize && (a.Abridged == nil || len(a.Abridged.Signature) == ed25519.SignatureSize)
 	case m.SegmentReply != nil:
 		return len(m.SegmentReply.Held) <= segment.MaxListed && len(m.SegmentReply.Bytes) <= segment.PieceSize
-	case m.Errand != nil:
-		return len(m.Errand.Body) <= maxErrand
 	case m.Horizon != nil:
 		return len(m.Horizon) <= maxHorizon
 	}

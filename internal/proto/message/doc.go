@@ -23,7 +23,7 @@
 //     more once in 10 s.
 //   - Piece of a segment: 16 KiB, and only if asked for.
 //   - Horizon: 256 KiB.
-//   - Horizons, vitals, errands between replicas, confirmations of records and notes with revisions: 500 a second
+//   - Horizons, vitals, confirmations of records and notes with revisions: 500 a second
 //     together. Vitals and confirmations are passed on only if they fit a packet.
 //   - Any frame: 4 MiB for fetched batches, segments and revisions, and 64 KiB for a kind with no size above. A kind
 //     that only control processes send is dropped.

@@ -96,6 +96,10 @@ type Pulse struct {
 	Revisions revision.ID
 	// Offer is a watermark that any query about its shard could have had a moment ago, or 0.
 	Offer roster.Time
+	// HasHistory says that it has no sealed history left to read.
+	HasHistory bool
+	// Reaches has the shards of which its own core reaches a process that serves.
+	Reaches []int
 }
 
 // Question asks one shard for something. The link and the gateway's core carry any kind alike.

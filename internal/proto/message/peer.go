@@ -59,7 +59,6 @@ type Message struct {
 	Carried   []report.Carried `cbor:"17,keyasint,omitempty"`
 	Vitals    *api.Vitals      `cbor:"22,keyasint,omitempty"`
 	Revisions *revision.Note   `cbor:"40,keyasint,omitempty"`
-	Errand    *Errand          `cbor:"41,keyasint,omitempty"`
 	// Call tells a standby that no replica probes the sender.
 	Call bool `cbor:"42,keyasint,omitempty"`
 
@@ -81,15 +80,6 @@ type Message struct {
 	// Edition is that of the sender's plan. It is sent when a link comes up, once there is an amendment.
 	Edition int     `cbor:"58,keyasint,omitempty"`
 	Copies  *Copies `cbor:"59,keyasint,omitempty"`
-}
-
-// Errand goes from one control process to another by way of a storage node, which passes it on unread.
-type Errand struct {
-	_    struct{} `cbor:",toarray"`
-	To   int
-	Body []byte
-	// Tag is over Body, with a key that no storage node has.
-	Tag uint64
 }
 
 // Recall asks a peer for the carried digests that it has of some subregions, and brings them back a page at a time.

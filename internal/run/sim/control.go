@@ -23,7 +23,7 @@ type controlHost struct {
 	// going is its clock, as the daemon has it.
 	going  func() roster.Time
 	judge  *outlet.Judge
-	offers *outlet.Offers
+	pulses *outlet.Pulses
 	// trunks are the links that fronts have opened to it.
 	trunks   []*trunk
 	tickedAt roster.Time
@@ -54,7 +54,7 @@ func (h *controlHost) open() (_ message.Node, err error) {
 		return nil, err
 	}
 	h.judge = outlet.NewJudge(h.control)
-	h.offers = &outlet.Offers{Go: h.setAside}
+	h.pulses = outlet.NewPulses(h.control, h.setAside)
 	h.openCore()
 	h.control.Listen(func(news []query.News) {
 		if h.sim.options.News != nil {

@@ -165,7 +165,7 @@ func (h *gatewayHost) serving() bool {
 	if !h.running || h.faults.Paused() || h.faults.Troubles().ClockOffset(h.sim.now) != 0 {
 		return false
 	}
-	return slices.ContainsFunc(h.fan.States(), func(s gateway.State) bool { return s.Heard && s.Rank < message.Starting })
+	return slices.ContainsFunc(h.fan.Reach(h.sim.steady()).States, func(s gateway.State) bool { return s.Heard && s.Rank < message.Starting })
 }
 
 // gatewayFor returns the one to which a control process passes a query, or nil if it answers that itself.

@@ -123,7 +123,7 @@ func (t *trunk) Send(m *message.Up) {
 
 // Pulse implements outlet.Host.
 func (t *trunk) Pulse() *message.Pulse {
-	return outlet.PulseOf(t.far.control, t.far.time(), t.far.offers)
+	return t.far.pulses.Next(t.far.time())
 }
 
 // Answer implements outlet.Host, as a server does but for its admission.

@@ -74,11 +74,10 @@ func (g *Gateway) Ask(ctx context.Context, r *gateway.Request) (*gateway.Result,
 // Watch is the core's.
 func (g *Gateway) Watch(shard int) { g.call(func(now steady.Time) { g.core.Watch(now, shard) }) }
 
-// States is the core's.
-func (g *Gateway) States() []gateway.State {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.core.States()
+// Reach is the core's.
+func (g *Gateway) Reach() (reach gateway.Reach) {
+	g.call(func(now steady.Time) { reach = g.core.Reach(now) })
+	return reach
 }
 
 // Offer is the core's.

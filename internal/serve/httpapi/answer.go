@@ -53,7 +53,7 @@ func answerShare(s *Server, c *call, body []byte) ([]byte, error) {
 	if c.clockTrouble != nil && slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return p.Label != api.Unavailable }) {
 		return nil, c.clockTrouble // it has been put right since, but nothing has checked the query's dates
 	}
-	s.markDegraded(c, a)
+	c.verdict = new(s.judge.Of(s.Now(), a))
 	a.Sheets = sheet.Abridge(a.Sheets, q.Held)
 	return join.AppendPacked(nil, a, rows), nil
 }

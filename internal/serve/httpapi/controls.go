@@ -36,18 +36,11 @@ type controlStates struct {
 	// kept has those that were ready when last asked, and did not set refilledHeader.
 	// exchanged has those whose revisions this process has had since its start.
 	kept, exchanged map[int]bool
-	// wellRead has those that did not set unreadHeader when they were last ready.
-	wellRead map[int]bool
-	// downAt is when each last stopped answering, or being ready, and reaches has what each last said in unreachedHeader.
-	downAt  map[int]time.Time
-	reaches map[int]reach
-	// makeshiftAt is when each shard's parts last came marked from one replica, while another gave no reply.
-	makeshiftAt map[int]time.Time
 }
 
 func newControlStates(controls int) *controlStates {
-	w := &controlStates{outAt: map[int]time.Time{}, starts: map[int]string{}, ownStart: rand.Text(), downAt: map[int]time.Time{}, reaches: map[int]reach{},
-		kept: map[int]bool{}, exchanged: map[int]bool{}, wellRead: map[int]bool{}, makeshiftAt: map[int]time.Time{}}
+	w := &controlStates{outAt: map[int]time.Time{}, starts: map[int]string{}, ownStart: rand.Text(),
+		kept: map[int]bool{}, exchanged: map[int]bool{}}
 	for i := range controls {
 		w.states = append(w.states, unasked(i))
 	}
@@ -73,12 +66,6 @@ func (w *controlStates) notDown(controls []int) []int {
 	return slices.DeleteFunc(slices.Clone(controls), func(index int) bool { return w.states[index].State == api.ControlIsDown })
 }
 
-func (w *controlStates) allDown(controls []int) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return !slices.ContainsFunc(controls, func(index int) bool { return w.states[index].State != api.ControlIsDown })
-}
-
 // ask finds out one process's state, and reports whether it answered at all.
 func (w *controlStates) ask(ctx context.Context, c *client.Client, index int, patience time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -93,7 +80,6 @@ func (w *controlStates) ask(ctx context.Context, c *client.Client, index int, pa
 		troubles, _ := strconv.ParseUint(reply.Header.Get(troublesHeader), 10, 32) // with none there are none
 		state.Troubles = api.Troubles(troubles)
 		w.noteReady(index, reply.Header, time.Now())
-		w.noteReach(index, reply.Header.Get(unreachedHeader), time.Now())
 	}
 	w.note(state, time.Now())
 	return state.State != api.ControlIsDown
@@ -120,9 +106,6 @@ func (w *controlStates) note(state api.Control, at time.Time) {
 	if was := w.states[state.Control]; isOut(was) || isOut(state) {
 		w.outAt[state.Control] = at
 	}
-	if isOut(state) && w.states[state.Control].State != state.State {
-		w.downAt[state.Control] = at
-	}
 	w.states[state.Control] = state
 	if isOut(state) {
 		delete(w.kept, state.Control)
@@ -137,7 +120,6 @@ func (w *controlStates) noteReady(index int, header http.Header, at time.Time) {
 		w.outAt[index] = at
 	}
 	w.starts[index], w.kept[index] = start, header.Get(refilledHeader) == ""
-	w.wellRead[index] = header.Get(unreadHeader) == ""
 }
 
 func (w *controlStates) mayBeRefilled(index int) bool {
@@ -179,7 +161,7 @@ func (s *Server) controlStates() []api.Control {
 	states[s.Index] = api.Control{Control: s.Index, State: api.ControlUp, Troubles: s.ownVitals().Troubles}
 	if p := asProblem(s.unready()); p != nil {
 		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, p.Detail
-	} else if severed := s.outdoneIn(func(int) bool { return true }); len(severed) > 0 { // the last that runs is up
+	} else if severed := s.severed(); len(severed) > 0 && s.fan.Reach().TwinGivesMore(s.Index, s.shard, api.Span(0, s.Plan.Shards()-1), false) { // the last that runs is up
 		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, fmt.Sprintf("control %d cannot reach shard %d", s.Index, severed[0])
 	}
 	for i := range states {

@@ -1,5 +1,5 @@
 // Package httpapi is a control process's HTTP API. Any control process takes any request: it answers
-// for its own shard and asks a replica of each other shard concerned.
+// for its own shard, and asks the others through a gateway's core: see fanout.go, and question.go for their side.
 //
 // Invariants:
 //   - All parts of an answer have one window and one watermark, which the process that took the request
@@ -40,9 +40,8 @@
 // marks any reply for which another replica may know better. That includes one about a shard that the process cannot
 // reach, unless its other replicas cannot either. If Levee-Doubts is from 8 to 15, ask only those replicas, since
 // another shard's process may lack this one's subregions. Such an answer has the status 503 only while a ready
-// replica says that it reaches every shard of the answer that this process does, and more. Replicas that are cut
-// apart say so by way of their storage nodes. That begins about 7 s after the process finds the cut, and ends about
-// 3 s after the replica dies. While it holds for the whole levee, the process's status calls it not-ready, though
+// replica says that it reaches every shard of the answer that this process does, and more. That begins about 4 s
+// after the process finds the cut, and ends within 2 s of the replica's death, or of a cut between the two. While it holds for the whole levee, the process's status calls it not-ready, though
 // /readyz passes it. If every replica's list is so marked, keep the one whose Levee-Doubts is lowest, as the Go
 // client and the console do. A process that has just started or is cut off answers 503, not 401, to a token that it
 // has never heard of, unless another that has caught up does not know it either.
@@ -51,7 +50,8 @@
 // marked, while the other gave no reply or was overloaded.
 //
 // A replica that is ready may still be reading sealed history, as after a new disk. It marks the answers that rest on that, and gives
-// them the status 503 while a ready replica has it all. For a minute after a start, a pause or a cut, it also marks a part whose log or audit is behind.
+// them the status 503 while a ready replica has it all. For a minute after a start, a pause, a cut or a time when it was far shorter
+// of CPU than a replica, it also marks a part whose log or audit is behind.
 // After a pause it marks silent slots until it has read the logs next door.
 //
 // # Compression

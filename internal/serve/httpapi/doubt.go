@@ -8,11 +8,12 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/revision"
+	linkend "example.com/levee/internal/shard/outlet"
 )
 
 // An answer's label says what it is worth. Every other reply has only the header and `unreachable` to say that it may be short or old.
 
-// labelledPaths are the paths whose replies are marked by what they say: see markDegraded.
+// labelledPaths are the paths whose replies are marked by what they say: see marks.go.
 var labelledPaths = []string{"/v1/readings", "/v1/readings/stream", "/v1/overview", "/v1/series", "/v1/latest", "/v1/proof"}
 
 func (r *route) labelled() bool { return slices.Contains(labelledPaths, r.path) }
@@ -47,7 +48,7 @@ func (s *Server) markIfBehind(c *call, r route) {
 	switch {
 	case cutOff, s.Node.MayBeBehind(): // the wait may have shown it
 		c.markDoubtful(api.CutOff)
-		c.markDoubtful(s.solitude())
+		c.markDoubtful(linkend.Solitude(s.Node))
 	case !awake:
 		c.markDoubtful(api.ClockUnconfirmed)
 	}
@@ -60,29 +61,6 @@ func (s *Server) markIfBehind(c *call, r route) {
 	if c.header().Get(api.DegradedHeader) != "" {
 		markRoundTrip(c, s.Node.RoundTrip()) // the other replica's list may wait for storage
 	}
-}
-
-// solitude tells apart two replicas that are both cut off from storage. One may still reach a few nodes, or get a flood's carried readings from another shard.
-func (s *Server) solitude() (doubts api.Doubts) {
-	if s.Node.Stranded() {
-		doubts |= api.Stranded
-	}
-	if s.Node.Alone() {
-		doubts |= api.Alone
-	}
-	return doubts
-}
-
-// streamDoubts says of a degraded label what the status and the header say of a degraded answer.
-func (s *Server) streamDoubts(a *api.Answer) api.Doubts {
-	if s.isGateway() {
-		return api.Severed
-	}
-	doubts := s.solitude() | s.severance(a)
-	if doubts&api.Stranded != 0 {
-		doubts |= api.CutOff
-	}
-	return doubts
 }
 
 // mayLack returns a list's `unreachable`, and marks the reply if that has any subregion of this process's own.

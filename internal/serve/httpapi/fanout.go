@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -91,7 +92,7 @@ func (s *Server) askShards(ctx context.Context, c *call, r *gateway.Request) (*g
 		case reply.Outcome != gateway.Answered:
 			s.peers.failures.Inc()
 		case reply.MissedReplica && reply.Shard != s.shard:
-			s.peers.states.noteMakeshift(reply.Shard)
+			c.doubtedShards = append(slices.Clip(c.doubtedShards), reply.Shard)
 		}
 	}
 	return result, nil

@@ -24,6 +24,8 @@ type round struct {
 	answer  *api.Answer
 	permit  *admit.Permit
 	err     error
+	// doubtedShards are those of its call.
+	doubtedShards []int
 }
 
 // joined is readers whose first answer must be that of a round begun since
@@ -106,6 +108,7 @@ func (f *feed) ask(c *call, r *round) (err error) {
 		return err
 	}
 	query.ConcludeRound(s.Plan, f.query.Query, r.answer, r.mayOpen || f.query.AllParts)
+	r.doubtedShards = c.doubtedShards
 	r.sheets, err = sheet.Restore(r.answer.Sheets, r.held)
 	return err
 }
@@ -151,9 +154,7 @@ func (f *feed) finish(r round) error {
 		change = nil // no reader is there yet to be told
 	}
 	f.labelled = true
-	if label.Degraded = s.worthLeaving(r.answer); label.Degraded {
-		label.Doubts = s.streamDoubts(r.answer)
-	}
+	s.marksOf(r.answer, r.doubtedShards).markLabel(label)
 	label.Missed = query.Owed(s.Plan, label.Missed)
 	marked := feedLabel{Labeling: label, position: f.tracker.Confirm(r.sources, r.answer).Text(), untold: f.untold && label.Missed != nil,
 		stale: s.staleAt(r.answer)}

@@ -267,7 +267,7 @@ func TestALabelSaysThatAnotherReplicaMayKnowBetter(t *testing.T) {
 	w := newWorld(t, 0) // no storage node has answered yet
 	f := newFeed(w.servers[0].feeds, feedName{}, api.StreamQuery{}, query.Query{}, nil, callWith(t.Context(), plenty).permit)
 	first, a := f.feedChunks.tail, w.answerNow()
-	a.Label = api.Unavailable
+	a.Label, a.Subregions = api.Unavailable, []api.Part{{Label: api.Unavailable}}
 	if err := f.finish(round{Round: f.events.Begin(), answer: a}); err != nil || !strings.Contains(string(first.label.text), `"degraded":true`) {
 		t.Errorf("it posted %+v, %v", first.label, err)
 	}

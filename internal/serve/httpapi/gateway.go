@@ -98,13 +98,6 @@ func (s *Server) dispatchAtGateway(r route, c *call) (err error) {
 	return s.passToShard(c)
 }
 
-// markAtGateway is markDegraded for a gateway. Another gateway may reach a replica that this one cannot, but no control process would do better.
-func (s *Server) markAtGateway(c *call, a *api.Answer) {
-	if s.lacksShard(a) || s.restsOnOneReplica(a) {
-		c.markDoubtful(api.Severed)
-	}
-}
-
 // servers says where to send which request.
 func (s *Server) servers(c *call) error {
 	if _, err := c.only(); err != nil {

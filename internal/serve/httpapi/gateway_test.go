@@ -152,7 +152,7 @@ func TestAControlProcessPassesAWideReadToAGatewayAndLinksToNoFarShard(t *testing
 	if status := must(w.client(w.at).Status(t.Context())); status.Control != w.at || len(status.Nodes) != w.plan.Subregions() || len(status.Controls) != 14 || len(status.Gateways) != 2 {
 		t.Errorf("the status is %+v", status)
 	}
-	for _, state := range w.servers[w.at].fan.States() {
+	for _, state := range w.servers[w.at].fan.Reach().States {
 		if max(state.Shard-w.home, w.home-state.Shard) > 1 {
 			t.Errorf("it has a link to shard %d", state.Shard)
 		}

@@ -45,7 +45,7 @@ func (s *Server) vouched(ctx context.Context) bool {
 	if !s.isGateway() {
 		return s.revisionSync.vouchedBy(ctx, s.peers.near())
 	}
-	states := slices.DeleteFunc(s.fan.States(), func(state gateway.State) bool { return !state.Heard || state.Rank >= message.Asleep })
+	states := slices.DeleteFunc(s.fan.Reach().States, func(state gateway.State) bool { return !state.Heard || state.Rank >= message.Asleep })
 	slices.SortStableFunc(states, func(a, b gateway.State) int { return cmp.Compare(a.Rank, b.Rank) })
 	var fittest []int
 	for _, state := range states[:min(witnesses, len(states))] {

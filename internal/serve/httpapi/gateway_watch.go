@@ -64,7 +64,7 @@ func (s *Server) watchNetwork(ctx context.Context) {
 	}
 	reader := pulseReader{map[int]roster.Time{}, map[int]time.Duration{}, map[int]*pulseExchange{}}
 	for {
-		states := s.fan.States()
+		states := s.fan.Reach().States
 		s.noteStates(states)
 		s.view.clockAhead.Store(int64(reader.judgeClock(s.Now(), states)))
 		for _, state := range reader.differing(s.Revisions.State().Digest, states) {
@@ -183,23 +183,4 @@ func (s *Server) gatewayStates() (all []api.Gateway) {
 		all = append(all, g)
 	}
 	return all
-}
-
-// severedAtGateway returns the shards that this gateway cannot reach, while another does, or cannot be asked.
-func (s *Server) severedAtGateway() (shards []int) {
-	lost := s.peers.states.lostShards(s.Plan)
-	if len(lost) == 0 {
-		return nil
-	}
-	others := s.peers.gatewayStates
-	others.mu.Lock()
-	defer others.mu.Unlock()
-	for shard, since := range lost {
-		if slices.ContainsFunc(others.states, func(g api.Control) bool {
-			return g.State == api.ControlIsDown || g.State == api.ControlUp && others.reaches[g.Control].outlasts(shard, since)
-		}) {
-			shards = append(shards, shard)
-		}
-	}
-	return shards
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,12 +22,7 @@ func (s *Server) newGateway() *frames.Gateway {
 	return frames.NewGateway(gateway.Options{Replicas: s.replicasToAsk, Deadline: s.Plan.Deadline}, s.dialLink, s.Log)
 }
 
-// replicasToAsk returns a shard's processes, its standby last. Each replica prefers its opposite number, which spreads the load, and is at its own site.
-func (s *Server) replicasToAsk(shard int) []int {
-	all, replicas := s.Plan.ProcessesOf(shard), s.Plan.Replicas
-	first := s.peers.site
-	return slices.Concat(all[first:replicas], all[:first], all[replicas:])
-}
+func (s *Server) replicasToAsk(shard int) []int { return gateway.InOrder(s.Plan, shard, s.peers.site) }
 
 // dialLink is a frames.Dial.
 func (s *Server) dialLink(ctx context.Context, control int, down io.Reader) (io.ReadCloser, error) {

@@ -51,7 +51,7 @@ var shardProof = shardCall[query.Query, provenSplit]{"proof", func(s *Server, c 
 	}
 	a := emptyAnswer(&q)
 	section := pending.Prove(a)
-	s.markDegraded(c, a)
+	c.verdict = new(s.judge.Of(s.Now(), a))
 	return provenSplit{a, section, a.Counted}, nil
 }}
 

@@ -13,7 +13,6 @@ import (
 	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/serve/admit"
-	linkend "example.com/levee/internal/shard/outlet"
 )
 
 // A question is a read that a gateway's core asks of this shard. It is admitted as a request would be, and charged to the client who caused it.
@@ -114,12 +113,14 @@ func (c *call) awaitSent() error {
 	}, sync.OnceFunc(func() { close(interrupted) }))
 }
 
-// headOf says of a reply what the headers of a response would.
+// headOf says of a reply what the headers of a response would. One with parts has their verdict instead.
 func (s *Server) headOf(c *call) message.Head {
 	head := message.Head{Doubts: api.DoubtsIn(c.header()), Subregions: s.Plan.SubregionsAt(s.Now())}
 	switch {
 	case c.clockTrouble != nil, head.Doubts >= api.CutOff:
 		head.Rank = message.CutOff
+	case c.verdict != nil:
+		head.Rank, head.Doubts = c.verdict.Rank, c.verdict.Doubts
 	case c.header().Get(api.DegradedHeader) != "":
 		head.Rank = message.Behind
 	}
@@ -128,11 +129,8 @@ func (s *Server) headOf(c *call) message.Head {
 
 // Pulse implements frames.Shard.
 func (s shardEnd) Pulse() *message.Pulse {
-	pulse := linkend.PulseOf(s.Node, s.Now(), &s.offers)
-	pulse.Revisions = s.Revisions.State().Digest
-	if now := s.Now(); s.Node.SurelyInStep(now) {
-		pulse.Clock = now
-	}
+	pulse := s.pulses.Next(s.Now())
+	pulse.Reaches = s.fan.Reach().Reached()
 	switch {
 	case s.refusals.overloaded(time.Now()):
 		pulse.Load = message.Overloaded

@@ -88,12 +88,12 @@ func (s *Server) announce(c *call, q *asked, a *api.Answer) (status int) {
 	c.header().Set(api.LabelHeader, string(a.Label))
 	c.header().Set(api.WatermarkHeader, a.Watermark.String())
 	s.metrics.answers[a.Label].Inc()
-	s.markDegraded(c, a)
-	markRoundTrip(c, max(s.own.RoundTrip(), s.fan.RoundTrip()))
+	status = s.mark(c, a)
 	if q.RequireComplete && a.Label != api.Complete {
+		c.header().Del("Retry-After")
 		return http.StatusConflict // even if stranded: clients tell by this alone that their requirement failed
 	}
-	return s.statusOf(c, a)
+	return status
 }
 
 // takeFormat removes the parameter of that name. Without one, a client that prefers Arrow gets it.

@@ -7,7 +7,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/availability"
-	"example.com/levee/internal/proto/roster"
 )
 
 // worldWithOnlyACutOffReplicaInReach has control 0 reach only control 2 of the other shard.
@@ -49,7 +48,8 @@ func TestAnOutageThatBothReplicasOfAnotherShardSeeMarksNoStream(t *testing.T) {
 	for n := 5; n < subregions; n++ {
 		w.dead[n].Store(true)
 	}
-	w.eventually("both mark their answers", func() bool { return w.servers[2].presentHealth().degraded && w.servers[3].presentHealth().degraded })
+	down := &api.Answer{Label: api.Unavailable, Subregions: []api.Part{{Subregion: 7, Label: api.Unavailable, Reason: "storage 7 is down or cut off"}}}
+	w.eventually("both mark their answers", func() bool { return w.servers[2].degraded(down) && w.servers[3].degraded(down) })
 	if l := must(w.resume(0, standing(7, 7), "")).label; l.Label != api.Unavailable || l.Degraded {
 		t.Errorf("the label is %s, and degraded is %t", l.Label, l.Degraded)
 	}
@@ -69,27 +69,13 @@ func TestAnAnswerKeepsTheMarkOfAnotherShardsOnlyReplicaInReach(t *testing.T) {
 	}
 }
 
-func TestSilentSlotsBesideAnUnreadLogAreMarked(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, settled)
-	now, s := w.now(), &Server{Options: w.servers[0].Options}
-	s.Now = func() roster.Time { return now }
-	s.health.checked, s.health.unreadNear = now, []int{1}
-	for part, want := range map[api.Part]bool{{Subregion: 1, Silent: 3}: true, {Subregion: 1}: false, {Subregion: 0, Silent: 3}: false} {
-		part.Label = api.GapsExplained
-		if got := s.degraded(&api.Answer{Label: part.Label, Subregions: []api.Part{part}}); got != want {
-			t.Errorf("the mark of %+v is %t", part, got)
-		}
-	}
-}
-
-func TestAReplicasOwnReasonIsMarkedInAnyShard(t *testing.T) {
+func TestAReplicasOwnReasonIsMarked(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
 	for reason, want := range map[availability.Reason]bool{availability.NearUnread: true, availability.HistoryUnread: true, availability.ClockWrong: true, availability.Expired: false} {
-		for _, n := range []int{0, subregions - 1} {
+		for control, n := range map[int]int{0: 0, 2: subregions - 1} {
 			part := api.Part{Subregion: n, Label: api.Unavailable, Reason: availability.Facts{Expired: w.now()}.Explain(reason, n)}
-			if got := w.servers[0].degraded(&api.Answer{Label: api.Unavailable, Subregions: []api.Part{part}}); got != want {
+			if got := w.servers[control].degraded(&api.Answer{Label: api.Unavailable, Subregions: []api.Part{part}}); got != want {
 				t.Errorf("subregion %d says %q, and the mark is %t", n, part.Reason, got)
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"example.com/levee/internal/serve/admit"
 	"example.com/levee/internal/serve/export"
 	"example.com/levee/internal/serve/keeper"
+	linkend "example.com/levee/internal/shard/outlet"
 )
 
 // role is what a token may do. Each includes those before it.
@@ -46,8 +47,11 @@ type call struct {
 	// date is the present as the clock was judged, for a route that reads the ledger. A later reading may have leapt.
 	date    roster.Time
 	arrived time.Time
-	// waited is that of a question.
-	waited time.Duration
+	// waited is that of a question, and verdict is set for one whose reply has parts.
+	waited  time.Duration
+	verdict *linkend.Verdict
+	// doubtedShards are other shards whose replies have come from a replica that doubted them, while another gave none.
+	doubtedShards []int
 	// clockTrouble is set if the call is served though the clock cannot be relied on, and is the refusal that others get.
 	clockTrouble error
 	// dateUnconfirmed is set if a change has been dated by the servers' word alone.

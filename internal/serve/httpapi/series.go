@@ -67,9 +67,7 @@ func (s *Server) sendSeries(c *call, divided query.Series, checkWindow func() er
 func (s *Server) announceSeries(c *call, series *api.Series) (status int) {
 	c.header().Set(api.LabelHeader, string(series.Label))
 	c.header().Set(api.WatermarkHeader, series.Watermark.String())
-	labels := labelsOf(series.Subregions)
-	s.markDegraded(c, labels)
-	return s.statusOf(c, labels)
+	return s.mark(c, labelsOf(series.Subregions))
 }
 
 // expectSeries refuses a series for which the server has no time or memory.
@@ -141,7 +139,7 @@ func (s *Server) ownTrends(c *call, q query.Series) ([]api.Trend, error) {
 	if c.clockTrouble != nil && slices.ContainsFunc(trends, vouches) {
 		return nil, c.clockTrouble // as in answerShare
 	}
-	s.markDegraded(c, labelsOf(trends))
+	c.verdict = new(s.judge.Of(s.Now(), labelsOf(trends)))
 	return trends, nil
 }
 

@@ -112,7 +112,6 @@ type Server struct {
 	sockets                  *transport.SocketTable
 	feeds                    *feeds
 	metrics                  *metrics
-	health                   health
 	mux                      *http.ServeMux
 	certificate              atomic.Pointer[tls.Certificate]
 	certificateDue           atomic.Bool
@@ -137,8 +136,10 @@ type Server struct {
 	fan        *frames.Gateway
 	questions  map[string]question
 	slowShards slowShards
-	offers     linkend.Offers
 	places     join.Places
+	// judge and pulses are nil at a gateway.
+	judge  *linkend.Judge
+	pulses *linkend.Pulses
 	// closing ends when Close is called.
 	closing context.Context
 	close   context.CancelFunc
@@ -160,6 +161,7 @@ func New(o Options) (*Server, error) {
 	s.questions = questions()
 	s.addShardMetrics()
 	s.ownLog.actions = oplog.New()
+	s.judge, s.pulses = linkend.NewJudge(o.Node), linkend.NewPulses(o.Node, func(work func()) { go work() })
 	s.keeper = s.newKeeper()
 	s.webhook, err = s.newWebhook()
 	return s, err
@@ -188,7 +190,6 @@ func newServer(o Options, shard int, own ownShard) (*Server, error) {
 	s.saving = make(chan struct{}, 1)
 	s.operatorHash, s.viewerHash = revision.HashOf(o.Token), revision.HashOf(o.ViewerToken)
 	s.fan = s.newGateway()
-	s.offers.Go = func(work func()) { go work() }
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.lists.begin()
 	s.peers = newPeers(&s.Options, shard)
@@ -297,7 +298,7 @@ func (s *Server) beginShardWork(ctx context.Context, background *sync.WaitGroup)
 	background.Go(s.onceAwake(ctx, s.postLists))
 	background.Go(s.onceAwake(ctx, s.watchControls))
 	background.Go(func() { s.watchCertificates(ctx) })
-	background.Go(s.onceAwake(ctx, s.runErrands))
+	background.Go(s.onceAwake(ctx, func(context.Context) { s.watchShardsNearby() }))
 	background.Go(s.onceAwake(ctx, s.attend))
 	background.Go(s.onceAwake(ctx, s.keeper.Run))
 	background.Go(s.onceAwake(ctx, s.awaitRelief))

@@ -39,9 +39,7 @@ func TestAStrandedReplicaGivesItsAnswerWith503(t *testing.T) {
 	} else if api.DoubtsIn(resp.Header) < api.CutOff {
 		t.Errorf("its alarms may be preferred to those of a replica that is not cut off: %v", resp.Header)
 	}
-	limping := callWith(t.Context(), plenty) // such a process marks every answer
-	limping.markDoubtful(0)
-	if status := w.servers[0].statusOf(limping, &api.Answer{Label: api.Complete}); status != http.StatusOK {
+	if status := w.servers[0].mark(callWith(t.Context(), plenty), &api.Answer{Label: api.Complete}); status != http.StatusOK {
 		t.Errorf("a complete answer has the status %d", status)
 	}
 	if a := must(w.client(0, 1).Query(t.Context(), q)); a.Label != api.Complete {

@@ -21,6 +21,8 @@ func (w *world) refill(control int) {
 	<-done
 }
 
+func (s *Server) degraded(a *api.Answer) bool { return s.marksOf(a, nil).degraded() }
+
 func TestAReplicaThatRefillsSendsClientsToItsTwin(t *testing.T) {
 	t.Parallel()
 	config := worldConfig(2)
@@ -47,10 +49,12 @@ func TestAReplicaThatRefillsSendsClientsToItsTwin(t *testing.T) {
 			t.Errorf("a client of controls %v gets %d rows: %+v", controls, len(a.Readings), a.Subregions)
 		}
 	}
-	w.eventually("the twin has said that it has all", func() bool { return w.servers[0].peers.check(t.Context(), 1) && w.servers[0].peers.states.isUp(1) })
+	w.servers[0].watchShardsNearby()
+	twinHasAll := func() bool { return w.servers[0].fan.Reach().TwinGivesMore(0, 0, []int{0}, true) }
+	w.eventually("the twin has said that it has all", twinHasAll)
 	expect(http.StatusServiceUnavailable)
 	w.kill(1)
-	w.servers[0].peers.check(t.Context(), 1)
+	w.eventually("its link has broken", func() bool { return !twinHasAll() })
 	expect(http.StatusOK)
 }
 
@@ -59,7 +63,7 @@ func TestAReplicaWhoseAuditIsBehindAfterAStartSaysSo(t *testing.T) {
 	w := newWorld(t, settled)
 	w.refill(0)
 	a := &api.Answer{Label: api.Unavailable, Subregions: []api.Part{{Label: api.Unavailable, Reason: "the audit of storage 0 is behind"}}}
-	if back, stayed := w.servers[0].trailsAfterAbsence(a), w.servers[1].trailsAfterAbsence(a); !back || stayed {
+	if back, stayed := w.servers[0].degraded(a), w.servers[1].degraded(a); !back || stayed {
 		t.Errorf("the new replica marks it: %v, and its twin: %v", back, stayed)
 	}
 }

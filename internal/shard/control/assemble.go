@@ -43,7 +43,6 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.savings = local.NewSavings(env, func(s int) *catchup.Ration { return n.layout.subregion(s).holders[0].data.Ration })
 	n.startup = startup{plan: plan, log: n.Log, clock: &n.clock, layout: &n.layout, probes: &n.probes, assessor: &n.assessor, sharer: &n.sharer, gossip: n.gossip, reopening: &n.reopening}
 	n.stranding = stranding{clock: &n.clock, layout: &n.layout, peers: &n.peers, startup: &n.startup}
-	n.errands = errands{replies: map[int]errand{}}
 
 	n.links = links{plan: plan, out: n.Out, clock: &n.clock, layout: &n.layout, catalog: n.history.Catalog(), probes: &n.probes, auditor: n.auditor,
 		intake: &n.intake, follower: &n.follower, assessor: &n.assessor, stranding: &n.stranding, changes: &n.changes,

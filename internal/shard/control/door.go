@@ -15,7 +15,7 @@ import (
 const (
 	// vainPerSecond is how many of a node's batches may be checked and bring nothing new. Those that do are not counted, so a refill goes at full speed.
 	vainPerSecond = 500
-	// wordsPerSecond is how many horizons, vitals, errands, confirmations of records and notes with revisions it may send. Each is verified or relayed, unasked.
+	// wordsPerSecond is how many horizons, vitals, confirmations of records and notes with revisions it may send. Each is verified or relayed, unasked.
 	wordsPerSecond = 500
 )
 
@@ -48,7 +48,7 @@ func (node *storageNode) admit(now steady.Time, m *message.Message) *message.Mes
 	if m.Batches != nil {
 		m = &message.Message{Batches: m.Batches.WithinPortion()}
 	}
-	word := m.Horizon != nil || m.Vitals != nil || m.Errand != nil || m.Stored != nil && m.Stored.Log.Office || m.Revisions != nil && len(m.Revisions.Revisions) > 0
+	word := m.Horizon != nil || m.Vitals != nil || m.Stored != nil && m.Stored.Log.Office || m.Revisions != nil && len(m.Revisions.Revisions) > 0
 	switch door := &node.door; {
 	case !m.Bounded():
 		return nil

@@ -111,7 +111,6 @@ type Node struct {
 	startup    startup
 	stranding  stranding
 	overrun    overrun
-	errands    errands
 	duty       duty
 
 	// Reading the logs.

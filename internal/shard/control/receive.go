@@ -148,8 +148,6 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 		n.takeCarried(node, m.Carried)
 	case m.Remind != nil && relayed:
 		n.follower.remind(leader, node, m.Remind)
-	case m.Errand != nil && !relayed:
-		n.takeErrand(node, m.Errand)
 	case m.Vitals != nil:
 		shared(node.addr.Index)
 		n.watcher.TakeVitals(node.addr, *m.Vitals)
