@@ -141,6 +141,9 @@ var narrowPlants = []plant{
 	{"link/follower-joins-a-probe-on-its-way", "run/sim TestNoReplicaReliesOnAReplyThatWasAlreadyOnItsWay", []edit{
 		{"shard/fresh/probes.go", "return answered.round,", "for _, a := range p.asks {\nif a.Who >= 0 {\nserved = append(served, a.Ask)\n}\n}\nreturn answered.round,"},
 	}},
+	{"gateway/request-joins-one-that-has-left", "gateway TestEveryRequestEndsWithRepliesThatAreLaterThanItself", []edit{
+		{"gateway/lane.go", "	l := c.lanes.byShape[key]\n	if l != nil &&", "l := c.lanes.byShape[key]\nfor _, f := range c.flights {\nif f.lane == l && l != nil {\nf.board(r, t)\nreturn\n}\n}\nif l != nil &&"},
+	}},
 	{"link/receipt-before-naming", "storage TestABatchIsNamedOnceABackupConfirmsItOrAfterThreeSeconds", []edit{
 		{"storage/receipts.go", "\t\t\t}\n\t\t\tn.name(n.flights[:i+1])", "}\n_ = i"},
 	}},
