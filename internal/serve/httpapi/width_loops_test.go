@@ -52,7 +52,7 @@ func costWithAllLoops(t *testing.T, shards int) (cost shardCost) {
 	known.mu.Unlock()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	cost.callers, cost.links = len(w.callersOfHome), len(home.fan.States())
+	cost.callers, cost.links = len(w.callersOfHome), len(home.fan.Reach().States)
 	return cost
 }
 
