@@ -110,7 +110,10 @@ func (w *nation) requireWholeAnswer(c *client.Client) {
 func TestAGatewayAnswersEveryRouteAsAControlProcessDoes(t *testing.T) {
 	t.Parallel()
 	w := newNation(t, 5)
+	before := w.now()
 	shown := w.nodesDown(w.middleOf(0))
+	// That makes virtual time race for 15 s, in which every pulse is late, and shows the gateway's clock as ahead.
+	w.eventually("the gateway has later pulses", func() bool { return w.now().Sub(before) > 16*time.Second && w.gateways[0].Ready() })
 	window := fmt.Sprintf("from=%v&to=%v", start.Stamp(), start.Add(time.Minute).Stamp())
 	params := map[string]string{
 		"/v1/export/records": window, "/v1/evidence": fmt.Sprint("sensor=1&time=", w.plan.TimeOf(roster.Slot{Sensor: 1, Period: 1}).Stamp()),
