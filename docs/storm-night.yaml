@@ -3,8 +3,8 @@ description: A short night on 10 km of levee. A boil opens by the pump house, a 
 layout:
   subregions: 20
   stretches:
-    - {name: Mill reach, subregions: 2-6}
-    - {name: Pump house, subregions: 12-13}
+    - {name: Mill reach, subregions: 2-6, protects: Eastwick}
+    - {name: Pump house, subregions: 12-13, protects: Saltmarsh}
 values:
   boils:
     - {km: 6.23, width: 80, lift: 70, at: 1m, rise: 2m}

@@ -104,6 +104,12 @@ func (p page) click(selector string) {
 	})
 }
 
+// unfold shows the rest of an alarm's card in the list.
+func (p page) unfold(card string) {
+	p.Helper()
+	p.click("#alarms " + card + " [data-key=unfold][aria-expanded=false]")
+}
+
 // require fails the test unless an expression comes to be true.
 func (p page) require(expression string) {
 	p.Helper()

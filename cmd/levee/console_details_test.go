@@ -91,6 +91,7 @@ func TestAnAlarmsMapRingsWhereThePeakWas(t *testing.T) {
 		return {alarms: [{id: 'a', kind: 'danger', level: 'action', subregions: [1], affected: [1], processes: [], opened: at, raised: at, closed: null, reason: '',
 			km: {from: 0.1, to: 0.12}, acknowledged: null, acknowledgements: [], peak: {kind: 'pressure', value: 130, sensor: 1, subregion: 1, km: 0.11, time: at}}]};
 	}`)
+	p.unfold("[data-key=a]")
 	p.click("[data-key=a] [data-key=map]")
 	const rings = "#map .scroll > svg > .ring"
 	p.see(rings, "drawn")

@@ -250,8 +250,8 @@ func outageIsNotThePresent(p page, r running) {
 
 	p.see("#silent", "may well be working")
 	p.see("#silent-7 summary", "all unheard")
-	p.require("!document.querySelector('#silent-7 [aria-label^=Retire]')")
-	p.require("!!document.querySelector('#silent-1 [aria-label^=Retire]')") // these are dead
+	p.require("!document.querySelector('#silent-7 .buttons [aria-label^=Retire]')") // each alone can be, with a warning
+	p.require("!!document.querySelector('#silent-1 [aria-label^=Retire]')")         // these are dead
 	p.see("#subregion", "unheard sensors")
 	eventually(p.T, "unheard sensors on the command line", func() bool {
 		c := begin(p.T, "sensors", "--dir", r.dir, "--subregions", "7")

@@ -86,6 +86,7 @@ func viewerSignsIn(p page, token string) {
 	p.see("#sign-in-error", "does not accept")
 	p.enter("#token", token+"\r")
 	p.see("#role", "Viewer")
+	p.unfold("[data-kind=misbehaviour]")
 	p.see("#alarms", "Misbehaviour in subregion 1", "Proven by signatures: storage 1")
 	if buttons := p.text("#alarms button"); strings.Contains(buttons, "Acknowledge") {
 		p.Errorf("a viewer is offered %q", buttons)
@@ -182,11 +183,13 @@ func operatorActs(p page) {
 	p.enter("#act-by", "<i>Anna</i>")
 	p.enter("#act-comment", markup)
 	p.click("#act-confirm")
-	p.see("[data-kind=misbehaviour]", "Acknowledged by <i>Anna</i>", markup)
 	p.see("#log", "acknowledged alarm", markup)
+	p.see("[data-kind=misbehaviour].seen", "✓")
 	if p.eval("!!document.activeElement.closest('[data-kind=misbehaviour]')") != "true" {
 		p.Errorf("after an action the focus is on %s", p.eval("document.activeElement.nodeName"))
 	}
+	p.unfold("[data-kind=misbehaviour]")
+	p.see("[data-kind=misbehaviour]", "Acknowledged by <i>Anna</i>", markup)
 
 	p.click("#silent-4 summary")
 	// This one has been killed. A living sensor that has walked out of contact is listed too, and voids its retirement when it is back.

@@ -15,7 +15,7 @@ func worseDangerIsNamedFirst(p page) {
 	// The milder one is the newer, and comes first in the reply.
 	defer p.alter("v1/alarms", `list => {
 		const real = list.alarms.find(a => a.kind === 'danger'), peak = {...real.peak, value: 80.5};
-		return {alarms: [{...real, id: 'milder', stretches: ['Mill reach'], peak, raised: '2199-01-01T00:00:00.000Z'}, ...list.alarms]};
+		return {alarms: [{...real, id: 'milder', cells: undefined, stretches: ['Mill reach'], peak, raised: '2199-01-01T00:00:00.000Z'}, ...list.alarms]};
 	}`)()
 	for _, where := range []string{"#danger", "#alarms"} {
 		p.see(where, "Mill reach", "Peak 80.5 kPa")
@@ -31,6 +31,7 @@ func lateAlarmSaysWhenItsDangerWas(p page) {
 		const history = [{at: during.from, level: 'action', subregions: '1', peak: 300}, {at: during.to, level: '', subregions: '', peak: 300}];
 		return {alarms: [{...real, id: 'late', late: true, during, history, peak: {...real.peak, value: 300}}, real]};
 	}`)()
+	p.unfold("[data-key=late]")
 	for _, where := range []string{"#danger > :nth-child(n+3)", "[data-key=late]"} { // after the danger that stands
 		p.see(where, ", late)", "from 2020-01-05 10:00:00 to 2020-01-05 10:04:00 UTC.")
 	}

@@ -63,6 +63,7 @@ func buttonsLeadToThePlace(p page) {
 func wideAlarmOpensItsWorstSubregion(p page) {
 	defer p.alter("v1/alarms", `list => ({alarms: [...list.alarms,
 		{...list.alarms.find(a => a.kind === 'misbehaviour'), id: 'wide', kind: 'node-down', subregions: [0, 1, 2]}]})`)()
+	p.unfold("[data-key=wide]")
 	p.click("[data-key=wide] [data-key=map]")
 	p.see("#subregion h3", "Subregion 1,")
 	p.click("#subregion .line button:last-child")

@@ -9,12 +9,13 @@ import (
 	"strings"
 )
 
-//go:embed web/*.html web/*.css web/*.js web/*.svg
+//go:embed web/*.html web/*.css web/*.js web/*.svg web/vendor
 var files embed.FS
 
 // policy lets the page load nothing but its own files, and makes the browser refuse any attempt to turn a string into markup.
+// The two Trusted Types policies are in web/offline.js and web/markup.js.
 const policy = "default-src 'none'; script-src 'self'; worker-src 'self'; style-src 'self'; img-src 'self'; base-uri 'none'; form-action 'none'; " +
-	"frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types worker; connect-src 'self' "
+	"frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types worker default; connect-src 'self' "
 
 // types is explicit because the system's table can be wrong, and a browser
 // runs no module of the wrong type.

@@ -13,14 +13,15 @@ import (
 // The page itself is tested in a browser, against a real cluster, in cmd/levee.
 
 func TestEveryFileIsServedUnderThePolicy(t *testing.T) {
-	names, _ := fs.Glob(files, "web/*")
-	for _, name := range names {
+	names, _ := fs.Glob(files, "web/*.*")
+	vendored, _ := fs.Glob(files, "web/vendor/*")
+	for _, name := range append(names, vendored...) {
 		w := httptest.NewRecorder()
 		Handler().ServeHTTP(w, httptest.NewRequest(http.MethodGet, strings.TrimSuffix(strings.TrimPrefix(name, "web"), "index.html"), nil))
 		if w.Code != http.StatusOK || !strings.HasPrefix(w.Header().Get("Content-Security-Policy"), "default-src 'none'") {
 			t.Errorf("%s: %d, %v", name, w.Code, w.Header())
 		}
-		if strings.HasSuffix(name, ".js") && !strings.HasPrefix(w.Body.String(), "// @ts-check\n") {
+		if strings.HasSuffix(name, ".js") && !slices.Contains(vendored, name) && !strings.HasPrefix(w.Body.String(), "// @ts-check\n") {
 			t.Errorf("%s is not type-checked", name)
 		}
 	}

@@ -3,6 +3,10 @@
 //
 // # What the page does
 //
+// The page shows one view at a time: the whole network, a district or some subregions. Every poll is narrowed to
+// it (view.js), and goes to the nearest server (servers.js). A wide view asks for short replies, whose runs of
+// subregions become the same cells as a narrow view's, so the signals, the map and the tiles have one source.
+//
 // You can bookmark a query: the address holds the API's parameters, and live=on keeps the answer up to date, map=48
 // opens a subregion and follow=8101 follows a sensor. A live answer turns unavailable after 2 s without a label, or
 // a little longer in a tab that polls. After a break, a notice says which readings may have gone unseen.
@@ -17,4 +21,7 @@
 // It is JavaScript modules with no build step and no inline code. Strings only become text nodes. patch and update
 // keep the nodes in use, and parts reach each other through navigate.js. tsc checks the JSDoc types by
 // web/jsconfig.json, and go test ./cmd/levee -run TestConsole drives Chromium against a real cluster.
+//
+// Leaflet draws the map (atlas.js, with crest.js for the geometry and pins.js for what stands on it). web/vendor has
+// its files and licence as the npm registry gives them, which .ci/run checks. To renew them, raise the version there and copy them.
 package console

@@ -1,144 +1,107 @@
 // @ts-check
-// Alarms, those that need someone first.
-import { get, poll } from './api.js';
+// The view's alarms, grouped by place, those that need someone first.
+import { acknowledgeAll, card } from './card.js';
 import { byId, focusOn, html, reveal, update } from './dom.js';
-import { clock, count, coverage, dated, doubtOf, measure, none, places, unitOf, whereText } from './format.js';
-import { age, status } from './link.js';
-import { askAbout, openMap } from './navigate.js';
-import { actionButton, showFailure } from './operator.js';
-import { descending, endOf, gravity, situation, worstOf } from './situation.js';
+import { count, coverage, doubtOf, none, number, places } from './format.js';
+import { showFailure } from './operator.js';
+import { descending, gravity, situation } from './situation.js';
+import { emptyOnLeaving, names, pollView, view } from './view.js';
 
-/** @import {Action, Alarm, Coverage, Paged, Peak} from './types.js' */
+/** @import {Alarm, AlarmList} from './types.js' */
 
-/** @type {Record<string, [string, string]>} */
-const kinds = {
-  danger: ['danger', '▲ Danger'],
-  misbehaviour: ['suspect', '! Misbehaviour'],
-  'node-down': ['unavailable', '✕ Node down'],
-  'control-down': ['unavailable', '✕ Replica down'],
-  silence: ['gaps-explained', '≈ Silence'],
-  clock: ['gaps-explained', '◷ Clock'],
-  disk: ['gaps-explained', '▤ Disk'],
-  certificate: ['gaps-explained', '▣ Certificate'],
-};
+/** So many closed alarms are listed, and in a short list so many open ones. */
+const limit = 20;
 
-/** The kinds that may stand until someone clears them, and what that does. @type {Record<string, string>} */
-const clearing = {
-  danger: 'Clear it once the place is known to be safe. It opens again if a rule is still met.',
-  silence: 'Clear it once you know why the sensors are silent. They stay gaps in answers until they are retired.',
-  misbehaviour: 'Clear it once the node has been dealt with. The evidence is kept.',
-  disk: 'Clear it once the disk has been dealt with.',
-};
+/** An alarm's id has the first subregion of its block. @param {Alarm} alarm */
+const blockOf = (alarm) => alarm.id.split('-').at(-2);
 
-const closedShown = 20;
-
-/** @param {Alarm} alarm */
-const placeOf = (alarm) => [...(alarm.subregions.length ? [places(alarm.subregions)] : []), ...alarm.processes].join(' and ');
-
-/** Where to send a patrol, if more is known than the subregions. @param {Alarm} alarm */
-export const stretchOf = ({ stretches = [], partly_in = [], km }) =>
-  [...stretches.map((name) => (partly_in.includes(name) ? `partly ${name}` : name)), ...(km ? [`km ${km.from} to ${km.to}`] : [])].join(', ');
-
-/** @param {Peak} peak */
-export const peakText = (peak) => `Peak ${measure(peak.value, unitOf(peak.kind))}${peak.by_band ? ' or beyond' : ''} at ${clock(peak.time)}, sensor ${peak.sensor}, ${whereText(peak)}.`;
-
-/** When the danger was, if it was found only afterwards. Later readings may be missing still, so it is never called over. @param {Alarm} alarm */
-export const lateText = (alarm) => alarm.late && alarm.during &&
-  `Found late: danger from ${dated(alarm.during.from)} to ${dated(alarm.during.to)} UTC${endOf(alarm) ? '' : ', and it stands now'}. `;
-
-/** The query that shows what raised an alarm, where it did. @param {Alarm} alarm @returns {Record<string, string>} */
-function readingsOf(alarm) {
-  const [{ kind, peak, km, during, opened }, end] = [alarm, endOf(alarm)];
-  const withinLimit = peak && (peak.kind !== 'pressure' || peak.low || peak.value <= (status.limits.pressure.high ?? Infinity));
-  return {
-    ...(withinLimit ? { kind: peak.kind, above: '' } : null),
-    ...(km && kind === 'danger' ? { km: `${km.from}-${km.to}` } : null),
-    ...(end || during ? { last: '', from: new Date(Math.min(...[opened, during?.from ?? opened].map(Date.parse)) - 300000).toISOString(), to: end ?? '' } : null),
-  };
+/**
+ * Gathers the alarms of one block, and those of neighbouring blocks that touch, so that a long flood is one group.
+ * The groups are in the order of their first alarms. @param {Alarm[]} alarms
+ */
+function groupsOf(alarms) {
+  /** @type {{first: number, last: number, members: Alarm[]}[]} */
+  const groups = [];
+  for (const alarm of alarms.filter((a) => a.subregions.length > 0).sort((a, b) => a.subregions[0] - b.subregions[0])) {
+    const [first, last, group] = [alarm.subregions[0], alarm.subregions[alarm.subregions.length - 1], groups.at(-1)];
+    const before = group?.members.at(-1);
+    if (group && before && before.district === alarm.district && (first <= group.last + 1 || blockOf(before) === blockOf(alarm))) {
+      group.last = Math.max(group.last, last);
+      group.members.push(alarm);
+    } else {
+      groups.push({ first, last, members: [alarm] });
+    }
+  }
+  const groupOf = new Map(groups.flatMap((group) => group.members.map((alarm) => [alarm, group])));
+  return [...Map.groupBy(alarms, (alarm) => groupOf.get(alarm) ?? alarm).values()];
 }
 
-/** @param {Alarm} alarm */
-function showOnMap(alarm) {
-  const subregion = worstOf(alarm);
-  const peak = alarm.peak?.subregion === subregion ? alarm.peak : undefined;
-  openMap(subregion, peak?.sensor, peak?.km);
+/** @param {Alarm[]} alarms */
+function group(alarms) {
+  const subregions = [...new Set(alarms.flatMap((a) => a.subregions))].sort((a, b) => a - b);
+  const protects = [...new Set(alarms.flatMap((a) => a.protects ?? []))];
+  const title = [view.whole && alarms[0].district, places(subregions, 2), protects.length > 0 && `protects ${protects.join(', ')}`].filter(Boolean).join(' · ');
+  return html('section', { class: 'group', 'data-key': `group ${alarms.map((a) => a.id).sort()[0]}` },
+    (alarms.length > 1 || (view.whole && !!alarms[0].district)) && html('div', { class: 'line' }, html('h3', {}, title), acknowledgeAll(alarms)),
+    alarms.map(card));
 }
 
-/** @param {Alarm} alarm */
-const historyOf = ({ id, history = [], peak }) => history.length > 1 && html('details', { id: `history-${id}` }, html('summary', {}, 'History'),
-  history.map((s) => html('p', {}, html('small', {}, clock(s.at)), s.level ? ` ${s.level} in ${s.subregions}, peak ${measure(s.peak, unitOf(peak?.kind ?? null))}` : ' over')));
-
-/** @param {Alarm[] | null} open */
-function setDangers(open, doubt = '') {
-  situation.doubt = doubt;
-  situation.dangers = open?.filter((a) => a.kind === 'danger').sort(descending(gravity)) ?? null;
+/** @param {AlarmList | null} list */
+function tellOthers(list) {
+  situation.open = list?.alarms.filter((a) => !a.closed).sort(descending(gravity)) ?? [];
+  situation.dangers = list && situation.open.filter((a) => a.kind === 'danger');
+  situation.byDistrict = list?.by_district ?? [];
+  situation.doubt = list ? doubtOf(list) : '';
   dispatchEvent(new Event('dangers'));
 }
 
-/** @param {Action} ack */
-const acknowledgement = (ack) => html('p', { class: 'note', title: `${dated(ack.at)} UTC` },
-  'Acknowledged by ', html('bdi', {}, ack.by), ' ', html('q', {}, html('bdi', { class: 'words' }, ack.comment)));
-
-/** @param {Alarm} alarm */
-function card(alarm) {
-  const [tone, title] = kinds[alarm.kind] ?? ['', alarm.kind];
-  const { acknowledged: seen, closed, raised, affected, asks } = alarm;
-  const proven = alarm.proven ?? [];
-  const suspects = (alarm.suspects ?? []).filter((s) => !proven.includes(s));
-  const recovered = affected.filter((s) => !alarm.subregions.includes(s));
-  const path = `v1/alarms/${encodeURIComponent(alarm.id)}`;
-  const subject = `the ${alarm.kind} alarm in ${placeOf(alarm)}`;
-  const shown = { shown: { raised, affected, asks } }; // the alarm may grow while the dialog is open
-  return html('article', { class: `alarm ${tone}${seen ? ' seen' : ''}`, 'data-kind': alarm.kind, 'data-key': alarm.id },
-    html('div', { class: 'line' },
-      html('h3', {}, `${title}${alarm.level ? ` (${alarm.level}${alarm.late ? ', late' : ''})` : ''} in ${placeOf(alarm)}`),
-      html('small', { title: `Alarm ${alarm.id}, opened ${dated(alarm.opened)} UTC` }, closed ? 'closed ' : '', age(closed ?? alarm.opened), ' ago')),
-    stretchOf(alarm) !== '' && html('p', {}, html('b', {}, stretchOf(alarm))),
-    alarm.late && html('p', {}, html('b', {}, lateText(alarm))),
-    html('p', {}, [alarm.reason, alarm.detail].filter(Boolean).join(' ')),
-    alarm.peak && html('p', {}, peakText(alarm.peak)),
-    historyOf(alarm),
-    recovered.length > 0 && html('p', { class: 'quiet' }, `Recovered: ${places(recovered)}.`),
-    proven.length > 0 && html('p', {}, html('b', {}, 'Proven by signatures: '), proven.join(', ')),
-    suspects.length > 0 && html('p', {}, html('b', {}, 'Suspects: '), suspects.map((s) => (alarm.weights?.[s] ? `${s} (${Math.round(100 * alarm.weights[s])}%)` : s)).join(', ')),
-    alarm.acknowledgements.map(acknowledgement),
-    !seen && alarm.acknowledgements.length > 0 && html('p', { class: 'why' }, html('b', {}, 'Since then: '), alarm.why ?? 'It has spread or grown.'),
-    html('div', { class: 'buttons' },
-      !seen && html('b', { class: 'new' }, alarm.acknowledgements.length ? ['Asked again ', age(raised), ' ago'] : 'New'),
-      alarm.subregions.length > 0 && [
-        html('button', { 'data-key': 'map', onclick: () => showOnMap(alarm) }, 'Map'),
-        html('button', { 'data-key': 'readings', onclick: () => askAbout(alarm.subregions, readingsOf(alarm)) }, 'Readings'),
-      ],
-      !seen && actionButton('Acknowledge', subject, `This records that you have seen it. It ${closed ? 'has closed' : endOf(alarm) ? 'then closes' : 'stays open, and asks again if it spreads or grows'}.`, [`${path}/ack`], shown),
-      seen && !closed && alarm.kind in clearing && actionButton('Clear', subject, clearing[alarm.kind], [`${path}/clear`], shown)));
+/** @param {AlarmList} list */
+function show(list) {
+  const alarms = list.alarms.toSorted(descending((a) => [Number(!a.acknowledged), ...gravity(a), Date.parse(a.raised)]));
+  const [open, closed] = [alarms.filter((a) => !a.closed), alarms.filter((a) => a.closed)];
+  const unseen = closed.filter((a) => !a.acknowledged).length + (list.more?.unacknowledged ?? 0);
+  const all = list.by_district?.reduce((sum, d) => sum + d.open, 0) ?? open.length;
+  const waiting = list.by_district?.reduce((sum, d) => sum + d.unacknowledged, 0) ?? open.filter((a) => !a.acknowledged).length;
+  byId('unseen').hidden = waiting === 0;
+  byId('unseen').textContent = `${count(waiting, 'alarm')} to acknowledge`;
+  const groups = groupsOf(open);
+  update(byId('acknowledge-all'), open, () => groups.filter((members) => members.some((a) => !a.acknowledged)).length > 1 && acknowledgeAll(open));
+  update(byId('alarms'), [list, [...situation.unfolded]], () => [
+    coverage(list),
+    all > open.length && html('p', { class: 'error' }, `These are the ${open.length} gravest of ${number(all)} open alarms. Choose a district for all of its own.`),
+    open.length ? groups.map(group) : none(list, 'No alarm is open.'),
+    closed.length > 0 && html('details', { id: 'closed-alarms' },
+      html('summary', {}, count(closed.length + (list.more?.alarms ?? 0), 'closed alarm'), unseen > 0 && `, ${unseen} never acknowledged`),
+      acknowledgeAll(closed), closed.map(card),
+      list.more && html('p', { class: 'quiet' }, 'For the rest, see ', html('code', {}, 'levee alarms'))),
+  ]);
 }
 
 export function watchAlarms() {
   byId('unseen').addEventListener('click', () => {
     const first = byId('alarms').querySelector('article:not(.seen)') ?? byId('alarms');
+    first.scrollIntoView({ block: 'nearest' });
     reveal(first);
     focusOn(first.querySelector('[data-key=Acknowledge]') ?? first);
   });
-  poll(1000, async () => {
-    /** @type {{alarms: Alarm[]} & Coverage & Paged} */
-    const list = await get('v1/alarms', { limit: String(closedShown) });
-    const alarms = list.alarms.toSorted(descending((a) => [Number(!a.acknowledged), ...gravity(a), Date.parse(a.raised)]));
-    const [open, closed] = [alarms.filter((a) => !a.closed), alarms.filter((a) => a.closed)];
-    setDangers(open, doubtOf(list));
-    const unseen = closed.filter((a) => !a.acknowledged).length + (list.more?.unacknowledged ?? 0);
-    const waiting = open.filter((a) => !a.acknowledged).length;
-    byId('unseen').hidden = waiting === 0;
-    byId('unseen').textContent = `${count(waiting, 'alarm')} to acknowledge`;
-    update(byId('alarms'), list, () => [
-      coverage(list),
-      open.length ? open.map(card) : none(list, 'No alarm is open.'),
-      closed.length > 0 && html('details', { id: 'closed-alarms' },
-        html('summary', {}, count(closed.length + (list.more?.alarms ?? 0), 'closed alarm'), unseen > 0 && `, ${unseen} never acknowledged`),
-        closed.map(card),
-        list.more && html('p', { class: 'quiet' }, 'For the rest, see ', html('code', {}, 'levee alarms'))),
-    ]);
+  /** The list on the page, while it is up to date. @type {AlarmList | null} */
+  let latest = null;
+  addEventListener('unfolded', () => latest && show(latest));
+  emptyOnLeaving('alarms');
+  addEventListener('view', () => {
+    byId('unseen').hidden = true;
+    update(byId('acknowledge-all'), null, () => null);
+    tellOthers((latest = null));
+  });
+  pollView(1000, async (get) => {
+    // Without districts, a short list could not say where the rest of the alarms are.
+    const short = view.whole && view.wide && names.districts.length > 0;
+    /** @type {AlarmList} */
+    const list = await get('v1/alarms', { limit: String(limit), ...(short ? { by: 'district' } : null) });
+    tellOthers((latest = list));
+    show(list);
   }, (error) => {
-    setDangers(null);
+    tellOthers((latest = null));
     showFailure('alarms')(error);
   });
 }

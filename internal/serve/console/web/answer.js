@@ -1,6 +1,6 @@
 // @ts-check
 // An answer: its label, watermark and meaning first, then the plot, the gaps and the rows.
-import { follow } from './address.js';
+import { follow, go, params } from './address.js';
 import { byId, fill, focusOn, html, patch, reveal } from './dom.js';
 import { download, stamp } from './download.js';
 import { openEvidence } from './evidence.js';
@@ -9,11 +9,13 @@ import { field } from './form.js';
 import { badge, bandText, count, dated, fromTo, highestOf, labels, measure, number, places, spanText } from './format.js';
 import { age, now, status } from './link.js';
 import { followButton } from './navigate.js';
+import { actionButton } from './operator.js';
 import { drawPlot } from './plot.js';
 import { fixedQuery, rangeText, setShown } from './shown.js';
 import { descending } from './situation.js';
 import { pagedTable } from './table.js';
 import { stepFor, trendIn } from './trend.js';
+import { mayActOn } from './view.js';
 
 /** @import {Column, Occasion} from './table.js' */
 /** @import {Answer, Gap, Label, Part, Pending, Reading} from './types.js' */
@@ -44,6 +46,7 @@ function sentence(query, answer) {
   return [
     `Found ${count(answer.readings.length, `${query.get('kind')} reading`)}${rangeText(query)} in ${places(answer.subregions.map((p) => p.subregion))}${filterText(answer)}.`,
     `The window is ${spanText(answer.from, answer.to)}.`,
+    Date.parse(answer.from) >= now() && 'All of that lies in the future, so nothing is known of it yet.',
     unavailable.length && `Nobody can vouch for ${places(unavailable)}: readings may be missing there without being listed.`,
     suspect.length && `There are signs of misbehaviour in ${places(suspect)}.`,
     withheld.length && withheldText(withheld, answer),
@@ -141,15 +144,34 @@ function worstPlace({ query, readings, from, to, started }) {
 /** The window that the figures are of. Only a live answer moves on with the present. @param {URLSearchParams} query @param {Answer} answer @returns {Record<string, string>} */
 const windowShown = (query, { query: { kind }, from, to }) => (field('live').checked ? { kind, last: query.get('last') ?? '' } : { kind, from, to });
 
-/** The trend is that of the subregion with the followed sensor, or else the worst place, or the highest reading, or the worst part. @param {URLSearchParams} query @param {Answer} answer */
+/**
+ * Chooses the place whose trend is shown, and says why. It is the followed sensor's, or that which the address names, as
+ * an alarm's link does, or else the worst place, or that of the highest reading, or the worst part.
+ * @param {Answer} answer @param {Reading[]} followed
+ */
+function trendPlace(answer, followed) {
+  const [asked, { km = '' }, named] = [answer.subregions.map((p) => p.subregion), answer.query, params().get('trend') ?? ''];
+  const [walked, worst, highest] = [followed.findLast((r) => asked.includes(r.subregion)), worstPlace(answer), highestOf(answer.readings)];
+  const middle = Math.floor((500 * named.split('-').reduce((sum, end) => sum + Number(end || NaN), 0)) / status.length);
+  if (walked) return { subregion: walked.subregion, km, why: '' };
+  if (asked.includes(middle)) return { subregion: middle, km: named, why: '' };
+  if (worst) return { subregion: worst.subregion, km, why: 'Its readings together go furthest beyond the limit.' };
+  return { subregion: (highest ?? answer.subregions.toSorted(worstFirst)[0]).subregion, km, why: '' };
+}
+
+/** @param {URLSearchParams} query @param {Answer} answer */
 function drawFigures(query, answer) {
   const window = windowShown(query, answer);
   const track = trackOf(window);
   drawPlot(byId('plot'), answer, unit, status.limits[answer.query.kind], track?.answer.query.kind === answer.query.kind ? track.readings : []);
   showFollowed(byId('followed'), window, answer, track);
-  const asked = answer.subregions.map((p) => p.subregion);
-  const { subregion } = track?.readings.findLast((r) => asked.includes(r.subregion)) ?? worstPlace(answer) ?? highestOf(answer.readings) ?? answer.subregions.toSorted(worstFirst)[0];
-  showTrend({ ...window, ...(answer.query.km ? { km: answer.query.km } : null), subregions: String(subregion), step: stepFor(answer.from, answer.to) });
+  const [{ subregion, km, why }, highest] = [trendPlace(answer, track?.readings ?? []), highestOf(answer.readings)?.subregion];
+  showTrend({ ...window, ...(km ? { km } : null), subregions: String(subregion), step: stepFor(answer.from, answer.to) });
+  // The highest reading is named just above the trend, which must not pass for that of its place.
+  const whole = (/** @type {number} */ s) => [s, s + 1].map((end) => (end * status.length) / 1000).join('-');
+  patch(byId('other-trend'), !track && highest !== undefined && highest !== subregion && [
+    html('p', {}, `The trend below is of subregion ${subregion}, and not of subregion ${highest}, which has the highest reading. ${why}`),
+    html('button', { onclick: () => go({ trend: whole(highest) }) }, `Show that of ${highest}`)]);
 }
 
 // What is on the way comes and goes all the time, so it is last.
@@ -188,7 +210,9 @@ export function showAnswer(query, answer, occasion) {
       badge(answer.label),
       html('span', {}, 'Watermark ', html('b', {}, `${dated(answer.watermark)} UTC`), ', ', age(answer.watermark), ' ago'),
       html('button', { id: 'export', onclick: () => save(query, answer, 'csv') }, 'Export CSV'),
-      html('button', { id: 'proof', title: 'A signed answer with its evidence, for levee verify', onclick: () => save(query, answer, 'proof') }, 'Save proof')),
+      html('button', { id: 'proof', title: 'A signed answer with its evidence, for levee verify', onclick: () => save(query, answer, 'proof') }, 'Save proof'),
+      !params().has('kept') && mayActOn(answer.subregions.map((p) => p.subregion)) &&
+        actionButton('Keep', 'this answer', 'It is signed, and kept for good with your note in the operator log.', ['v1/notes'], [{ subregions: query.get('subregions') ?? '' }])),
     html('p', {}, sentence(query, answer)));
   redraw = () => drawFigures(query, answer);
   redraw();

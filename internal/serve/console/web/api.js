@@ -1,5 +1,6 @@
 // @ts-check
 // Talks to a control process: the one that served the page, until that fails.
+import { distrust, nearerTo } from './servers.js';
 import { reworded, unexplained } from './words.js';
 
 /** A refusal by the server, in its own words. Status 0 means that it did not answer. */
@@ -50,8 +51,35 @@ export function useServer(address) {
 /** Resolves when a signal aborts. @param {AbortSignal} signal */
 export const aborted = (signal) => new Promise((resolve) => (signal.aborted ? resolve(null) : signal.addEventListener('abort', resolve)));
 
-/** Returns a response that is not a refusal, with its body unread. @param {string} path @param {RequestInit} init */
-export async function send(path, init, from = server) {
+/** A nearer server that has not begun to answer in so many milliseconds is given up for the process in use. */
+const nearerPatience = 2500;
+
+/** Returns a nearer server's response, unless the process in use might do better. @param {string} path @param {RequestInit} init @param {string} nearer */
+async function sendNearer(path, init, nearer) {
+  const attempt = new AbortController();
+  const timer = setTimeout(() => attempt.abort(), nearerPatience);
+  try {
+    const response = await sendTo(path, { ...init, signal: AbortSignal.any([attempt.signal, init.signal ?? []].flat()) }, nearer);
+    if (response.ok && !response.headers.has('Levee-Degraded')) return response;
+  } catch (error) {
+    // Only the process in use may sign the page out: another may have yet to learn of a token.
+    if (init.signal?.aborted || (error instanceof Problem && error.final && error.status !== 401)) throw error;
+  } finally {
+    clearTimeout(timer);
+  }
+  attempt.abort();
+  distrust(nearer);
+  return null;
+}
+
+/** Returns a response that is not a refusal, with its body unread. @param {string} path @param {RequestInit} init @param {string} [from] a given process */
+export async function send(path, init, from) {
+  const nearer = from === undefined && nearerTo(path);
+  return (nearer && await sendNearer(path, init, nearer)) || sendTo(path, init, from ?? server);
+}
+
+/** @param {string} path @param {RequestInit} init @param {string} from */
+async function sendTo(path, init, from) {
   const headers = { Authorization: `Bearer ${token()}`, ...init.headers };
   const response = await fetch(from ? `${from}/${path}` : path, { ...init, cache: 'no-store', headers }).catch(() => null);
   if (!response) throw new Problem(0, 'The server did not answer.');
@@ -102,10 +130,11 @@ export async function request(path, timeout, init = {}, received = () => {}, fro
 
 /**
  * Returns a reply's JSON, with `degraded` and `doubts` set if the server has marked the reply so.
- * @param {string} path @param {URLSearchParams | Record<string, string>} [params] @param {number} [timeout] @param {string} [from] @returns {Promise<any>}
+ * @param {string} path @param {URLSearchParams | Record<string, string>} [params] @param {number} [timeout] @param {string} [from]
+ * @param {AbortSignal} [signal] @returns {Promise<any>}
  */
-export async function get(path, params = {}, timeout = 5000, from) {
-  const { body, degraded, doubts } = await request(`${path}?${new URLSearchParams(params)}`, timeout, {}, (size) => {
+export async function get(path, params = {}, timeout = 5000, from, signal) {
+  const { body, degraded, doubts } = await request(`${path}?${new URLSearchParams(params)}`, timeout, { signal }, (size) => {
     if (size > maxJSON) throw tooLarge();
   }, from);
   if (!body.type.includes('json')) throw new Problem(0, unexplained(200));

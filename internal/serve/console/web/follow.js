@@ -5,7 +5,7 @@ import { go } from './address.js';
 import { get, renewing } from './api.js';
 import { html, patch } from './dom.js';
 import { badge, clock, dated, highestOf, measure, rateText, whereText } from './format.js';
-import { age, now } from './link.js';
+import { age, now, status } from './link.js';
 import { askAbout, followedSensor, openMap } from './navigate.js';
 
 /** @import {Answer, Rate, Reading, Sensor, Series} from './types.js' */
@@ -16,6 +16,8 @@ import { askAbout, followedSensor, openMap } from './navigate.js';
  * @typedef {{answer: Answer, readings: Reading[], asked: string, rate?: Rate, entry?: Sensor}} Track
  */
 
+const periodsForRate = 16;
+
 /** @param {Record<string, string>} params @returns {Promise<Track>} */
 async function fetchTrack(params) {
   const asked = new Date(now()).toISOString();
@@ -25,8 +27,10 @@ async function fetchTrack(params) {
   const answer = await ask(params.kind).catch((error) => (error.status === 400 ? ask(params.kind === 'pressure' ? 'moisture' : 'pressure') : Promise.reject(error)));
   const readings = answer.readings.toSorted((a, b) => a.time.localeCompare(b.time));
   const latest = readings.at(-1);
+  // A rate is that of the last step, and needs eight readings. One sensor gives only four in the usual two minutes.
+  const step = `${periodsForRate * status.period_seconds}s`;
   /** @type {Series | undefined} */
-  const series = latest && await get('v1/series', { ...params, kind: answer.query.kind, subregions: String(latest.subregion) }, 30000);
+  const series = latest && await get('v1/series', { ...params, kind: answer.query.kind, subregions: String(latest.subregion), step }, 30000);
   const rate = series?.subregions[0].rate;
   if (latest && !missingAfter(answer, readings)) return { answer, readings, asked, rate };
   /** @type {{sensors: Sensor[]}} */

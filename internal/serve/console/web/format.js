@@ -1,6 +1,7 @@
 // @ts-check
 // The console's words, numbers and signs.
 import { html } from './dom.js';
+import { runsOf } from './runs.js';
 
 /** @import {Band, Coverage, Label, Rate, Reading, Sensor} from './types.js' */
 
@@ -70,13 +71,7 @@ export function bandText([low, high], unit) {
 
 /** Writes ascending numbers as "2, 44–51", cut short after so many runs. @param {number[]} numbers */
 export function runs(numbers, most = 8) {
-  /** @type {number[][]} */
-  const found = [];
-  for (const n of numbers) {
-    const last = found.at(-1);
-    if (last && last[1] === n - 1) last[1] = n;
-    else found.push([n, n]);
-  }
+  const found = runsOf(numbers);
   const shown = found.slice(0, most).map(([a, b]) => (a === b ? a : `${a}–${b}`)).join(', ');
   const rest = found.slice(most).reduce((sum, [a, b]) => sum + b - a + 1, 0);
   return rest ? `${shown} and ${number(rest)} more` : shown;

@@ -1,17 +1,20 @@
 // @ts-check
-// The whole levee's two signals. Danger comes from the danger alarms and the values, and trust from
+// The view's signals. Danger comes from the danger alarms and the values, and trust from
 // the labels; neither ever stands in for the other.
-import { lateText, peakText, stretchOf } from './alarms.js';
-import { get, messageOf, poll } from './api.js';
+import { messageOf } from './api.js';
+import { lateText, latestRate, peakText } from './card.js';
 import { byId, html, patch, update } from './dom.js';
-import { badge, clock, count, labels, number, places, rateText, unitOf } from './format.js';
+import { badge, clock, count, labels, number, places, unitOf } from './format.js';
+import { stretchOf } from './lengths.js';
 import { age, lost, status } from './link.js';
-import { situation } from './situation.js';
+import { membersOf, parseRuns } from './runs.js';
+import { highShare, situation, widespread } from './situation.js';
 import { drawStrip } from './strip.js';
 import { showTroubles } from './troubles.js';
+import { pollView, view } from './view.js';
 
 /** @import {Cell} from './situation.js' */
-/** @import {Alarm, Overview, Status, StorageNode} from './types.js' */
+/** @import {Alarm, BriefOverview, Overview, Status, StorageNode} from './types.js' */
 
 /** One query for each alarm limit that is set. */
 function alarmLimits() {
@@ -47,10 +50,21 @@ export function cellsOf(overview, isHighPressure) {
   });
 }
 
+/** The rough cells of a wide view. @param {BriefOverview} overview @param {boolean} isHighPressure @returns {Cell[]} */
+const roughCellsOf = (overview, isHighPressure) => overview.by_district.flatMap((district) => {
+  const [high, silent, dark, retired, ...labelled] = [district.widespread, district.silent, district.dark, district.retired, ...labels.map((label) => district.labels[label])]
+    .map((runs) => new Set(membersOf(parseRuns(runs))));
+  return membersOf(parseRuns(district.subregions)).map((s) => ({
+    subregion: s, label: labels.find((_, i) => labelled[i].has(s)) ?? 'complete', reason: '', alarming: null, share: high.has(s) ? highShare : 0,
+    silent: Number(silent.has(s)), missing: 0, highest: isHighPressure && s === district.highest_in ? district.highest ?? null : null,
+    blind: dark.has(s) || silent.has(s), dark: dark.has(s), excusing: retired.has(s),
+  }));
+}).sort((a, b) => a.subregion - b.subregion);
+
 /** @param {Cell} a @param {Cell} b @returns {Cell} */
 const merge = (a, b) => ({
   ...(labels.indexOf(a.label) <= labels.indexOf(b.label) ? a : b),
-  alarming: a.alarming + b.alarming, share: Math.max(a.share, b.share), highest: a.highest ?? b.highest,
+  alarming: a.alarming === null ? null : a.alarming + (b.alarming ?? 0), share: Math.max(a.share, b.share), highest: a.highest ?? b.highest,
   blind: a.blind || b.blind, dark: a.dark || b.dark, excusing: a.excusing || b.excusing,
 });
 
@@ -62,44 +76,46 @@ const signal = (id, tone, headline, detail) =>
   update(byId(id), [headline, detail], () => [html('p', { class: `headline ${tone}` }, headline), html('p', {}, detail)]);
 
 /** So many dangers are named in the signal. The list of alarms has them all. */
-const dangersNamed = 3;
+const dangersNamed = 2;
 
-/** @param {Alarm} alarm */
-function latestRate({ rate, peak, km }) {
-  if (!rate || !peak) return null;
-  const place = rate.km.from === km?.from && rate.km.to === km.to ? 'It' : `At km ${rate.km.from} to ${rate.km.to} it`;
-  return html('span', {}, ` ${place} was ${rateText(rate, unitOf(peak.kind))}, `, age(rate.to), ' ago.');
+/** A short list has only some of the open alarms, and counts the rest. */
+const openDangers = () => (situation.byDistrict.length ? situation.byDistrict.reduce((sum, d) => sum + (d.kinds.danger ?? 0), 0) : situation.dangers?.length ?? 0);
+
+/** Gives each danger its own headline and peak, so that none hides behind another. @param {string} hidden */
+function nameDangers(hidden) {
+  const [all, districts] = [openDangers(), situation.byDistrict.filter((d) => d.kinds.danger).length];
+  const named = situation.dangers?.slice(0, dangersNamed) ?? [];
+  /** @param {Alarm} alarm */
+  const placeOf = (alarm) => [view.whole && alarm.district, stretchOf(alarm), !alarm.km && places(alarm.subregions, 3)].filter(Boolean).join(', ');
+  update(byId('danger'), [named, all, districts, hidden], () => [
+    ...named.flatMap((alarm) => [
+      html('p', { class: 'headline danger' }, `▲ Danger (${alarm.level}${alarm.late ? ', late' : ''}): ${placeOf(alarm)}`),
+      html('p', { class: 'brief' }, alarm.protects && html('b', {}, `It protects ${alarm.protects.join(' and ')}. `), lateText(alarm), alarm.peak && peakText(alarm.peak), latestRate(alarm)),
+    ]),
+    html('p', {}, all > named.length && html('b', { class: 'danger' }, `▲ ${count(all, 'danger alarm')} in all${districts > 1 ? `, in ${districts} districts` : ''}. `), hidden),
+  ]);
 }
 
-/** Gives each danger its own headline and peak, so that none hides behind another. @param {Alarm[]} dangers @param {string} hidden */
-const nameDangers = (dangers, hidden) => update(byId('danger'), [dangers, hidden], () => [
-  ...dangers.slice(0, dangersNamed).flatMap((alarm) => [
-    html('p', { class: 'headline danger' }, `▲ Danger (${alarm.level}${alarm.late ? ', late' : ''}): ${[stretchOf(alarm), places(alarm.subregions, 3)].filter(Boolean).join(', ')}`),
-    html('p', {}, lateText(alarm), alarm.peak && peakText(alarm.peak), latestRate(alarm)),
-  ]),
-  dangers.length > dangersNamed && html('p', { class: 'headline danger' }, `And ${count(dangers.length - dangersNamed, 'more place')}`),
-  hidden !== '' && html('p', {}, hidden),
-]);
-
-/** @param {Cell[]} cells @param {string} limits */
-function showDanger(cells, limits) {
+/** @param {Cell[]} cells @param {number} total the alarming readings @param {string} limits */
+function showDanger(cells, total, limits) {
   const blind = where(cells, (s) => s.blind);
   const dark = where(cells, (s) => s.dark);
-  const total = cells.reduce((sum, s) => sum + s.alarming, 0);
   const peak = cells.reduce((a, b) => ((b.highest ?? -Infinity) > (a.highest ?? -Infinity) ? b : a));
   const { dangers, doubt } = situation;
-  const hidden = [blind.length && `More could be hidden in ${places(blind)}.`, doubt && `${doubt}, so the alarms may be short or old.`].filter(Boolean).join(' ');
+  const hidden = [blind.length && `More could be hidden in ${places(blind, 4)}.`, doubt && `${doubt}, so the alarms may be short or old.`].filter(Boolean).join(' ');
   const detail = [
     `${count(total, 'reading')} of ${limits} in the last 2 min.`,
     peak.highest === null ? '' : `Highest ${peak.highest.toFixed(1)} kPa, in subregion ${peak.subregion}.`,
     hidden,
   ].join(' ');
-  if (dangers?.length) nameDangers(dangers, hidden);
+  const [high, any] = [where(cells, widespread), where(cells, (s) => s.alarming)];
+  if (openDangers()) nameDangers(hidden);
   else if (!dangers) signal('danger', 'unknown', '? The alarms cannot be read', detail);
   else if (!limits) signal('danger', 'unknown', '? No danger alarm', 'No alarm limit is set.');
   else if (dark.length) signal('danger', 'unknown', `? Out of sight: ${places(dark, 3)}`, detail);
   else if (doubt) signal('danger', 'unknown', '? A danger alarm may be missing', detail);
-  else if (total) signal('danger', '', `△ Isolated alarming readings in ${count(where(cells, (s) => s.alarming).length, 'subregion')}`, detail);
+  else if (high.length) signal('danger', '', `△ Many alarming readings, but no alarm, in ${places(high, 3)}`, detail);
+  else if (total) signal('danger', '', `△ Isolated alarming readings${any.length ? ` in ${count(any.length, 'subregion')}` : ''}`, detail);
   else if (blind.length) signal('danger', '', '? None seen, but part of the levee is out of sight', detail);
   else signal('danger', '', 'No alarming reading', detail);
 }
@@ -129,11 +145,11 @@ export function showTrust(cells, added) {
 /** By subregion, the watermark of the latest overview in which it was available. @type {Map<number, string>} */
 const accounted = new Map();
 
-/** Says for how long some subregions have been unavailable, at most. A node that is down signs for nothing more. @param {StorageNode[]} nodes */
-function unaccountedText(nodes) {
-  const times = nodes.map((n) => accounted.get(n.subregion) ?? (n.state === 'down' && n.audited > status.start ? n.audited : ''));
-  const [oldest, where] = [times.sort()[0], places(nodes.map((n) => n.subregion), 3)];
-  return oldest ? ['? Up to ', age(oldest), ` not accounted for in ${where}`] : `? Not accounted for: ${where}`;
+/** Says for how long some subregions have been unavailable, at most. A node that is down signs for nothing more. @param {number[]} out @param {StorageNode[]} nodes */
+function unaccountedText(out, nodes) {
+  const signed = new Map(nodes.filter((n) => n.state === 'down' && n.audited > status.start).map((n) => [n.subregion, n.audited]));
+  const oldest = out.map((s) => accounted.get(s) ?? signed.get(s) ?? '').reduce((a, b) => (a < b ? a : b));
+  return oldest ? ['? Up to ', age(oldest), ` not accounted for in ${places(out, 3)}`] : `? Not accounted for: ${places(out, 3)}`;
 }
 
 /** @param {StorageNode[]} nodes */
@@ -144,59 +160,82 @@ function unheardText(nodes) {
 
 /**
  * The watermark moves on whether or not anything arrives, so it is the data's age only where readings do, and a label vouches for them.
- * @param {Overview} overview @param {Cell[]} cells @param {StorageNode[]} nodes those of the cells
+ * A wide view lists too few nodes to tell where readings have stopped, so it goes by the silent slots.
+ * @param {Overview | BriefOverview} overview @param {Cell[]} cells @param {StorageNode[]} nodes those of the cells
  */
 function showAge({ watermark, to }, cells, nodes) {
   for (const { subregion, label } of cells) if (label !== 'unavailable') accounted.set(subregion, watermark);
   const overdue = Date.parse(watermark) - status.period_seconds * 1000;
-  const stale = nodes.filter((n) => !n.newest || Date.parse(n.newest) < overdue);
-  const out = nodes.filter((n) => cells[n.subregion].label === 'unavailable');
-  const doubts = [...(out.length ? [unaccountedText(out)] : []), ...(stale.length ? [unheardText(stale)] : [])];
+  const stale = view.wide ? [] : nodes.filter((n) => !n.newest || Date.parse(n.newest) < overdue);
+  const hushed = view.wide ? where(cells, (s) => s.dark && s.label !== 'unavailable') : [];
+  const out = where(cells, (s) => s.label === 'unavailable');
+  const doubts = [out.length > 0 && unaccountedText(out, nodes), stale.length > 0 && unheardText(stale), hushed.length > 0 && `? Little is heard from ${places(hushed, 3)}`].filter(Boolean);
   patch(byId('freshness'),
     doubts.length
       ? doubts.map((text, i) => html('p', { class: i === 0 && 'headline unknown' }, text))
       : html('p', { class: 'headline' }, age(watermark), ' to the watermark'),
-    new Set([...out, ...stale]).size < nodes.length && html('p', {}, `${doubts.length ? 'The rest is accounted' : 'Accounted'} for up to ${clock(watermark)}.`),
-    html('p', {}, 'Asked ', age(to), ' ago.'));
+    html('p', {},
+      new Set([...out, ...hushed, ...stale.map((n) => n.subregion)]).size < cells.length && `${doubts.length ? 'The rest is accounted' : 'Accounted'} for up to ${clock(watermark)}. `,
+      'Asked ', age(to), ' ago.'));
 }
 
 /** Draws what rests on both the latest overview and the alarms. */
 let showLatest = () => {};
 
+/** The figures that are drawn from the cells. Once those are old, they must not look as if they were of the present. @param {boolean} stale */
+const markFigures = (stale) => ['strip', 'tiles', 'atlas'].forEach((id) => byId(id).classList.toggle('stale', stale));
+
 /** @param {string} why */
 function showUnknown(why) {
   // A process may list alarms while it answers no query.
-  showLatest = () => (!lost && situation.dangers?.length ? nameDangers(situation.dangers, `More could be hidden: ${why}`) : signal('danger', 'unknown', '? Unknown', why));
+  showLatest = () => (!lost && openDangers() ? nameDangers(`More could be hidden: ${why}`) : signal('danger', 'unknown', '? Unknown', why));
   showLatest();
   patch(byId('freshness'), html('p', { class: 'headline unknown' }, '? Unknown'));
   signal('trust', 'unknown', '? Unknown', why);
-  byId('strip').classList.add('stale');
+  markFigures(true);
 }
 
-async function look() {
+/** @param {Cell[]} cells */
+function setCells(cells) {
+  situation.cells = new Map(cells.map((cell) => [cell.subregion, cell]));
+  dispatchEvent(new Event('cells'));
+}
+
+/** @param {import('./view.js').GetInView} get */
+async function look(get) {
   const limits = alarmLimits();
   const asked = limits.length ? limits : [{ isHighPressure: false, params: { kind: 'pressure', last: '2m' } }];
-  /** @type {[Overview[], Status]} */
-  const [overviews, latest] = await Promise.all([Promise.all(asked.map((limit) => get('v1/overview', limit.params))), get('v1/status')]);
+  /** @type {Record<string, string>} */
+  const form = view.wide ? { by: 'district' } : {};
+  /** @type {[(Overview | BriefOverview)[], Status]} */
+  const [overviews, latest] = await Promise.all([
+    Promise.all(asked.map((limit) => get('v1/overview', { ...limit.params, ...form }))), get('v1/status', { only: 'nodes', ...form })]);
   if (lost) return;
   showTroubles(latest);
-  const { nodes } = latest;
   const cells = overviews
-    .map((overview, i) => cellsOf(overview, asked[i].isHighPressure))
+    .map((overview, i) => ('by_district' in overview ? roughCellsOf(overview, asked[i].isHighPressure) : cellsOf(overview, asked[i].isHighPressure)))
     .reduce((all, more) => all.slice(0, more.length).map((s, i) => merge(s, more[i]))) // more subregions may begin between two replies
     .map((s) => (limits.length ? s : { ...s, alarming: 0, share: 0 }));
-  situation.cells = cells;
+  const counts = view.wide ? overviews.flatMap((o) => ('by_district' in o ? o.by_district.map((d) => d.matches) : [])) : cells.map((s) => s.alarming ?? 0);
+  const total = limits.length ? counts.reduce((sum, n) => sum + n, 0) : 0;
+  setCells(cells);
+  markFigures(false);
   showLatest = () => {
-    showDanger(cells, limits.map((limit) => limit.text).join(' or '));
-    drawStrip(cells, new Set(situation.dangers?.flatMap((alarm) => alarm.subregions)));
+    showDanger(cells, total, limits.map((limit) => limit.text).join(' or '));
+    drawStrip(view.wide ? [] : cells, new Set(situation.dangers?.flatMap((alarm) => alarm.subregions)));
   };
   showLatest();
-  showTrust(cells, addedText(nodes.slice(cells.length)));
-  showAge(overviews[0], cells, nodes.slice(0, cells.length));
+  showTrust(cells, addedText(latest.nodes.filter((n) => !situation.cells.has(n.subregion))));
+  showAge(overviews[0], cells, latest.nodes.filter((n) => situation.cells.has(n.subregion)));
 }
 
 export function watchLevee() {
   addEventListener('dangers', () => showLatest());
   addEventListener('link', () => lost && showUnknown('No contact with the control center.'));
-  poll(2000, look, (error) => showUnknown(messageOf(error)));
+  addEventListener('view', () => {
+    showUnknown('Fetching…');
+    drawStrip([], new Set());
+    setCells([]);
+  });
+  pollView(2000, look, (error) => showUnknown(messageOf(error)));
 }

@@ -2,8 +2,9 @@
 // Watches the connection to the control center, and keeps the server's time.
 import { get, messageOf, poll, Problem, refresh, server, useServer } from './api.js';
 import { byId, html, update } from './dom.js';
-import { clock, count, dated, duration } from './format.js';
+import { clock, dated, duration } from './format.js';
 import { keepCopy } from './offline.js';
+import { servers, setOwnShard } from './servers.js';
 import { situation } from './situation.js';
 
 /** @import {Status} from './types.js' */
@@ -39,7 +40,7 @@ const addressLink = (url) => html('a', { href: url, onclick: (event) => (event.c
 function showAddresses() {
   const known = controls.flatMap(({ control, url }) => (url ? [{ control, url }] : []));
   update(byId('addresses'), known, () => known.length > 1 &&
-    ['Every control process serves this page:', known.map(({ control, url }) => html('span', {}, `control ${control} at `, addressLink(url)))]);
+    ['These serve this page too:', known.map(({ control, url }) => html('span', {}, `control ${control} at `, addressLink(url)))]);
 }
 
 /** @param {Status['controls']} latest */
@@ -49,11 +50,19 @@ function remember(latest) {
   showAddresses();
 }
 
+/** Whether the server has refused the token. Nothing is watched then, so the title must not look calm. */
+let signedOut = false;
+
+export function showSignedOut() {
+  signedOut = true;
+  showTitle();
+}
+
 /** A tab that is out of sight shows only its title. */
 function showTitle() {
   const waiting = situation.dangers?.filter((a) => !a.acknowledged) ?? [];
   const level = waiting.some((a) => a.level === 'action') ? 'action' : 'warning';
-  document.title = [lost && 'NO SERVER', waiting.length && `▲ DANGER (${level})`, 'Levee'].filter(Boolean).join(' · ');
+  document.title = signedOut ? 'SIGNED OUT · Levee' : [lost && 'NO SERVER', waiting.length && `▲ DANGER (${level})`, 'Levee'].filter(Boolean).join(' · ');
 }
 addEventListener('dangers', showTitle);
 
@@ -63,7 +72,7 @@ function setLost(why) {
   lost = why;
   document.body.classList.toggle('lost', why !== '');
   showTitle();
-  update(byId('link'), [why, server, status?.control], () => (why ? '✕ No server' : ['● Live', server && `, from control ${status.control} at `, server && addressLink(server)]));
+  update(byId('link'), [why, server, status?.control], () => (why ? '✕ No server' : ['● Live', server && `, from ${status.gateway === undefined ? `control ${status.control}` : `gateway ${status.gateway}`} at `, server && addressLink(server)]));
   byId('lost').hidden = !why;
   if (status) showFitness();
   if (!changed) return;
@@ -82,7 +91,10 @@ function tick() {
 }
 
 /** What the process that answered says of itself. The list leaves out replicas that have been removed. @param {Status} found */
-const ownEntry = ({ control, controls }) => controls.find((c) => c.control === control) ?? { state: 'removed', reason: `control ${control} has been removed` };
+function ownEntry({ control, controls, gateway, clock }) {
+  if (gateway !== undefined) return { state: clock.state === 'in-step' ? 'up' : 'not-ready', reason: clock.reason };
+  return controls.find((c) => c.control === control) ?? { state: 'removed', reason: `control ${control} has been removed` };
+}
 
 /** Warns while the process in use is unfit, and the page has found no better. */
 function showFitness() {
@@ -93,7 +105,7 @@ function showFitness() {
 
 /** @param {string} from @returns {Promise<Status>} */
 async function statusOf(from) {
-  const ask = (/** @type {string} */ path) => get(path, { subregions: '0' }, patience, from);
+  const ask = (/** @type {string} */ path) => get(path, { only: 'own' }, patience, from);
   // A process that takes long to catch up lists its alarms meanwhile, and has its status at another path.
   /** @type {Doubted} */
   const found = await ask('v1/status').catch((error) => (error.status === 503 ? ask('console/status').catch(() => Promise.reject(error)) : Promise.reject(error)));
@@ -135,6 +147,8 @@ async function statusOfAny() {
     const unfit = /** @type {{found?: Status}} */ (error).found;
     if (error instanceof Problem && error.final) throw error;
     const others = (unfit ? rivalsOf(unfit) : controls).flatMap((c) => (c.url && c.control !== (unfit ?? status)?.control ? [c.url] : []));
+    // Those are only the processes nearby, which may all be lost together.
+    if (!unfit) others.push(...(servers?.gateways ?? []).filter((url) => url !== server));
     const [address, found] = await Promise.any(others.map(async (url) => /** @type {const} */ ([url, await statusOf(url)])))
       .catch(({ errors }) => leastUnfit(unfit, errors) ?? Promise.reject(errors.find(isRefusal) ?? errors.find(doubtsToken) ?? error));
     if (address !== server) useServer(address);
@@ -152,8 +166,9 @@ export function connect(refused) {
       if (!heard && !server) keepCopy();
       heard = performance.now();
       remember(status.controls);
-      byId('role').textContent = [status.token_name, status.role === 'operator' ? 'Operator' : 'Viewer (read only)'].filter(Boolean).join(' · ');
-      byId('network').textContent = `${count(status.subregions, 'subregion')} · ${count(status.sensors, 'sensor')}`;
+      byId('role').textContent = [status.token_name, status.role === 'operator' ? 'Operator' : 'Viewer (read only)', status.token_district].filter(Boolean).join(' · ');
+      signedOut = false;
+      setOwnShard(status.controls.find((c) => c.control === status.control)?.shard);
       setLost('');
       resolve();
     };

@@ -1,12 +1,13 @@
 // @ts-check
 // The operator log, notes in it, and the report for a handover.
-import { get, poll } from './api.js';
-import { byId, fill, html, update } from './dom.js';
+import { byId, html, patch, update } from './dom.js';
 import { download, stamp } from './download.js';
 import { count, coverage, dated, doubtOf, none, number } from './format.js';
 import { describeKept, keptLine, known } from './kept.js';
 import { status } from './link.js';
 import { actionButton, showFailure } from './operator.js';
+import { membersOf } from './runs.js';
+import { emptyOnLeaving, mayActOn, pollView, view } from './view.js';
 
 /** @import {Action, Coverage, Paged} from './types.js' */
 
@@ -45,20 +46,30 @@ function listOf(id, title, runs, { more }) {
     runs.length > shown ? html('details', {}, html('summary', {}, `${number(runs.length - shown)}${more ? ' or more' : ''} earlier`), newest.slice(shown).map(entry), rest) : rest);
 }
 
-/** @param {string} only @param {number} limit @returns {Promise<{actions: Action[]} & Coverage & Paged>} */
-const newestOf = (only, limit) => get('v1/actions', { only, limit: String(limit) });
+/** @param {import('./view.js').GetInView} get @param {string} only @param {number} limit @returns {Promise<{actions: Action[]} & Coverage & Paged>} */
+const newestOf = (get, only, limit) => get('v1/actions', { only, limit: String(limit) });
+
+/** A note and a report are about the view. A district's note that names no place is about that district. */
+function showHandover() {
+  const about = mayActOn(membersOf(view.runs)) ? view.params : {};
+  const report = () => download(`v1/report?${new URLSearchParams({ last: byId('report-hours', HTMLSelectElement).value, ...view.params })}`,
+    `levee-report-${stamp(status.now)}.html`, byId('report-progress'));
+  patch(byId('handover'),
+    actionButton('Note', 'something for the handover', 'It goes into the operator log and the report.', ['v1/notes'], [about]),
+    html('select', { id: 'report-hours', 'aria-label': 'Length of the report' }, [12, 1, 24, 72].map((h) => html('option', { value: `${h}h` }, `last ${h} h`))),
+    html('button', { id: 'report', onclick: report }, 'Report'));
+}
 
 export function watchLog() {
-  const hours = html('select', { 'aria-label': 'Length of the report' }, [12, 1, 24, 72].map((h) => html('option', { value: `${h}h` }, `last ${h} h`)));
-  const report = () => download(`v1/report?last=${hours.value}`, `levee-report-${stamp(status.now)}.html`, byId('report-progress'));
-  fill(byId('handover'),
-    actionButton('Note', 'something for the handover', 'It goes into the operator log and the report.', ['v1/notes']),
-    hours, html('button', { id: 'report', onclick: report }, 'Report'));
-  poll(10000, async () => {
-    const [notes, others] = await Promise.all([newestOf('notes', shown + folded), newestOf('actions', actionsAsked)]);
+  showHandover();
+  addEventListener('view', showHandover);
+  emptyOnLeaving('log');
+  pollView(10000, async (get) => {
+    const [notes, others] = await Promise.all([newestOf(get, 'notes', shown + folded), newestOf(get, 'actions', view.wide ? shown + folded : actionsAsked)]);
     const leastSure = doubtOf(notes) ? notes : others;
     const ids = [notes, others].flatMap((list) => list.actions.flatMap((a) => a.kept ?? []).slice(-shown - folded));
-    const show = () => update(byId('log'), [notes, others, ids.map((id) => known.get(id))], () => [
+    const { signal } = view;
+    const show = () => signal.aborted || update(byId('log'), [notes, others, ids.map((id) => known.get(id))], () => [
       coverage(leastSure),
       notes.actions.length + others.actions.length === 0 && none(leastSure, 'No operator has acted.'),
       // Notes are for the next person, so no routine action may push them out of sight.

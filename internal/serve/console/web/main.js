@@ -1,13 +1,16 @@
 // @ts-check
 import { watchAlarms } from './alarms.js';
 import { setToken, token } from './api.js';
+import { watchAtlas } from './atlas.js';
 import { byId, update } from './dom.js';
 import { watchLevee } from './levee.js';
-import { connect } from './link.js';
+import { connect, showSignedOut } from './link.js';
 import { watchLog } from './log.js';
 import { startQueries } from './query.js';
 import { watchMaintenance, watchSilent } from './sensors.js';
 import { watchSubregion } from './subregion.js';
+import { watchTiles } from './tiles.js';
+import { startView } from './view.js';
 import { watchWorst } from './worst.js';
 
 /** @param {string} why */
@@ -15,7 +18,8 @@ function askForToken(why) {
   for (const dialog of document.querySelectorAll('dialog')) dialog.close();
   byId('role').textContent = '';
   byId('console').hidden = true;
-  byId('lost').hidden = byId('unfit').hidden = true;
+  for (const id of ['lost', 'unfit', 'unstored', 'unseen', 'view']) byId(id).hidden = true;
+  showSignedOut();
   byId('sign-in').hidden = false;
   byId('sign-in-error').textContent = why;
   update(byId('link'), null, () => 'Signed out');
@@ -45,9 +49,10 @@ if (/[^!-~]/.test(token())) {
 } else if (token()) {
   byId('sign-out').hidden = false;
   await connect(askForToken);
+  await startView();
   byId('sign-in').hidden = true;
   byId('console').hidden = false;
-  for (const start of [watchLevee, watchWorst, watchSubregion, startQueries, watchAlarms, watchSilent, watchMaintenance, watchLog]) start();
+  for (const start of [watchLevee, watchTiles, watchAtlas, watchWorst, watchSubregion, startQueries, watchAlarms, watchSilent, watchMaintenance, watchLog]) start();
 } else {
   askForToken('');
 }

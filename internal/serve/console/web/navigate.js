@@ -4,9 +4,10 @@
 import { go, params } from './address.js';
 import { html } from './dom.js';
 import { status } from './link.js';
+import { runsOf, runsText } from './runs.js';
 
 /** These say what the page shows. Every other parameter goes to the server, which refuses one that is misspelt. */
-const viewNames = ['live', 'map', 'follow', 'peak'];
+const viewNames = ['live', 'map', 'follow', 'peak', 'view', 'trend', 'kept'];
 
 /** The query's parameters in the address. */
 export const given = () => [...params()].filter(([name]) => !viewNames.includes(name));
@@ -15,11 +16,11 @@ export const given = () => [...params()].filter(([name]) => !viewNames.includes(
 export const alarming = (subregions) => ({ kind: 'pressure', above: String(status.limits.pressure.high ?? ''), subregions, last: '10m' });
 
 /** Replaces the query, and asks it even if it is the same. @param {Record<string, string>} query */
-export const askFor = (query) => go({ ...Object.fromEntries(given().map(([name]) => [name, ''])), ...query }, 'ask');
+export const askFor = (query) => go({ ...Object.fromEntries(given().map(([name]) => [name, ''])), trend: '', kept: '', ...query }, 'ask');
 
 /** Asks for the alarming readings of some subregions, unless the changes say otherwise. @param {number[]} subregions @param {Record<string, string>} [changes] */
 export function askAbout(subregions, changes) {
-  askFor({ ...alarming(subregions.join(',')), follow: '', ...changes });
+  askFor({ ...alarming(runsText(runsOf(subregions))), follow: '', ...changes });
   dispatchEvent(new Event('show-query'));
 }
 

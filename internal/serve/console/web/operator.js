@@ -26,10 +26,11 @@ function showIfUnconfirmed(done) {
   notice.textContent = `Your action of ${dated(done.at)} is in force${done.awaits_storage ? unstored : ''}.${done.date_unconfirmed ? undated : ''}`;
 }
 
-/** Has a field refuse more than the log takes. @param {HTMLInputElement | HTMLTextAreaElement} field @param {number} characters */
+/** Has a field refuse only spaces, and more than the log takes. @param {HTMLInputElement | HTMLTextAreaElement} field @param {number} characters */
 function limit(field, characters) {
   const over = [...field.value].length - characters;
-  field.setCustomValidity(over > 0 ? `This is too long for the log. Shorten it by ${over} characters.` : '');
+  const blank = field.value !== '' && field.value.trim() === '';
+  field.setCustomValidity(over > 0 ? `This is too long for the log. Shorten it by ${over} characters.` : blank ? 'Write something other than spaces.' : '');
 }
 
 /**
@@ -38,12 +39,18 @@ function limit(field, characters) {
  * @typedef {{text: string, keeps?: boolean, answer?: Offer, sent?: string, id?: string}} Draft
  */
 
-/** Asks for a name and a comment, and posts them to each path. @param {string} verb @param {string} subject @param {string} effect @param {string[]} paths @param {object} [more] other fields to post */
-function confirmAction(verb, subject, effect, paths, more) {
+/** So many requests of one action are under way at once. */
+const atOnce = 6;
+
+/**
+ * Asks for a name and a comment, and posts them to each path.
+ * @param {string} verb @param {string} subject @param {string} effect @param {string[]} paths @param {object[]} [more] other fields to post to each
+ */
+function confirmAction(verb, subject, effect, paths, more = []) {
   action.abort();
   const { signal } = (action = new AbortController());
   const [progress, error, card] = [byId('act-progress'), byId('act-error'), document.activeElement?.closest('.card')];
-  const key = `draft ${paths}`;
+  const key = `draft ${verb} ${paths}`;
   /** @type {Draft} */
   const draft = JSON.parse(sessionStorage.getItem(key) ?? '{"text": ""}');
   /** @param {Partial<Draft>} changes */
@@ -65,7 +72,7 @@ function confirmAction(verb, subject, effect, paths, more) {
     byId('act-shown').textContent = offer?.text ?? '';
     keeping.setCustomValidity(keeping.checked && offer && !offer.ticket ? `${offer.text} Clear this box to save the note without it.` : '');
   };
-  keeping.checked = !!draft.keeps;
+  keeping.checked = draft.keeps ?? verb === 'Keep';
   if (paths[0] === 'v1/notes') {
     present = { text: 'The answer is being fetched.' };
     offerAnswer().then((offer) => {
@@ -88,30 +95,43 @@ function confirmAction(verb, subject, effect, paths, more) {
     if (card && document.activeElement === document.body) focusOn(card); // the button may be gone
   };
 
-  let done = 0; // a second try goes on from the one that failed
+  /** The indexes of the paths that are done. A second try is only for the rest. @type {Set<number>} */
+  const done = new Set();
   const wanted = () => dialog.open && !signal.aborted;
   byId('act-form').onsubmit = async (event) => {
     event.preventDefault();
     sessionStorage.setItem('name', by.value);
     const answer = offered();
-    const note = { ...more, ticket: keeping.checked ? answer?.ticket : undefined, by: by.value.trim(), comment: comment.value };
+    const note = { ticket: keeping.checked ? answer?.ticket : undefined, by: by.value.trim(), comment: comment.value };
     keep({ answer: note.ticket ? answer : undefined });
-    if (draft.sent !== JSON.stringify(note)) keep({ sent: JSON.stringify(note), id: crypto.getRandomValues(new BigUint64Array(1))[0].toString(16) });
+    const sent = JSON.stringify([note, more]);
+    if (draft.sent !== sent) keep({ sent, id: crypto.getRandomValues(new BigUint64Array(1))[0].toString(16) });
     [confirm.disabled, error.textContent] = [true, ''];
-    let failure = '';
-    try {
-      for (; done < paths.length && wanted(); done++) {
-        progress.textContent = paths.length > 1 ? `${done} of ${paths.length} done…` : 'Saving…';
-        const reply = await post(paths[done], { ...note, request_id: draft.id }, signal);
+    const [waiting, id] = [[...paths.keys()].filter((i) => !done.has(i)), draft.id];
+    /** @type {unknown} */
+    let problem;
+    // A refusal is about its own path, so the rest go on. Any other failure would strike them too.
+    const goesOn = () => wanted() && waiting.length > 0 && (!problem || (problem instanceof Problem && problem.final));
+    const postNext = async () => {
+      const i = waiting.shift() ?? 0;
+      progress.textContent = paths.length > 1 ? `${done.size} of ${paths.length} done…` : 'Saving…';
+      try {
+        const reply = await post(paths[i], { ...more[i], ...note, request_id: id }, signal);
         showIfUnconfirmed(JSON.parse(await reply.body.text()));
+        done.add(i);
+      } catch (thrown) {
+        problem = thrown;
+        // The refusal may be of this id, as a repeat that no longer stands. To press again is then a new request.
+        if (thrown instanceof Problem && thrown.status === 409) keep({ sent: '' });
       }
-    } catch (problem) {
-      // The refusal may be of this id, as a repeat that no longer stands. To press again is then a new request.
-      if (problem instanceof Problem && problem.status === 409) keep({ sent: '' });
-      const advice = problem instanceof Problem && problem.status === 0 ? ` Press ${verb} again: the log will have it only once.` : '';
-      failure = `${done ? `${done} of ${paths.length} done. ` : ''}Not confirmed: ${messageOf(problem)}${advice}`;
-    }
-    if (done === paths.length) sessionStorage.removeItem(key);
+    };
+    await postNext(); // alone, so that a server which is down is not sent them all
+    await Promise.all(Array.from({ length: atOnce }, async () => {
+      while (goesOn()) await postNext();
+    }));
+    const advice = problem instanceof Problem && problem.status === 0 ? ` Press ${verb} again: the log will have it only once.` : '';
+    const failure = problem ? `${done.size ? `${done.size} of ${paths.length} done. ` : ''}Not confirmed: ${messageOf(problem)}${advice}` : '';
+    if (done.size === paths.length) sessionStorage.removeItem(key);
     refresh();
     if (!wanted()) return;
     [confirm.disabled, progress.textContent, error.textContent] = [false, '', failure];

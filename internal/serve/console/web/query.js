@@ -5,22 +5,26 @@ import { showAnswer } from './answer.js';
 import { messageOf } from './api.js';
 import { byId, fill, html } from './dom.js';
 import { field, fillForm, form, readForm, startForm } from './form.js';
-import { status } from './link.js';
+import { keptAnswer } from './kept.js';
 import { showMissed } from './missed.js';
 import { alarming, askFor, given } from './navigate.js';
+import { membersOf, runsOf, runsText } from './runs.js';
 import { Standing } from './stream.js';
+import { names, view } from './view.js';
 
 /** @import {Occasion} from './table.js' */
 /** @import {Answer} from './types.js' */
 
+/** Until the user asks, the page shows the example query: about the view, or 16 subregions of a long one. */
 function current() {
-  const first = Object.entries(alarming(status.subregions > 55 ? '40-55' : '')).filter(([, value]) => value);
+  const some = view.size > 55 ? runsText(runsOf(membersOf(view.runs).slice(40, 56))) : view.params.subregions ?? '';
+  const first = Object.entries(alarming(some)).filter(([, value]) => value);
   return new URLSearchParams(given().length ? given() : first);
 }
 
 /** The query and whether it is live, as last asked. */
 let asked = '';
-const wanted = () => `${current()} ${params().has('live')}`;
+const wanted = () => `${current()} ${params().has('live')} ${params().get('kept')}`;
 
 /** The query whose answer was drawn last. */
 let shown = '';
@@ -56,7 +60,9 @@ const setLive = (live) => (field('live').checked = live);
 async function ask(occasion) {
   request.abort();
   const { signal } = (request = new AbortController());
-  const query = current();
+  const [query, kept] = [current(), params().get('kept')];
+  byId('kept-notice').hidden = true;
+  if (kept) return showKept(kept, signal);
   const live = setLive(params().has('live') && query.has('last'));
   if (occasion !== 'renewed') {
     fill(byId('missed'));
@@ -89,6 +95,26 @@ async function ask(occasion) {
   }
 }
 
+/** Shows an answer that was kept with an action, as it was then. @param {string} id @param {AbortSignal} signal */
+async function showKept(id, signal) {
+  [asked, shown] = [wanted(), ''];
+  setLive(false);
+  fill(byId('missed'));
+  byId('answer').hidden = byId('edited').hidden = true;
+  byId('query-error').textContent = '';
+  try {
+    const { query, answer, account } = await keptAnswer(id);
+    signal.throwIfAborted();
+    fillForm(query);
+    fill(byId('kept-notice'), `This is a kept answer, and not the present. ${account} The trend, and any export, are asked for now.`);
+    byId('kept-notice').hidden = byId('answer').hidden = false;
+    byId('answer').classList.remove('stale');
+    showAnswer(query, answer, 'new');
+  } catch (error) {
+    if (!signal.aborted) refuse(error);
+  }
+}
+
 /** Ends the latest request. Its answer no longer stands at full strength. */
 function stop() {
   request.abort();
@@ -101,7 +127,7 @@ function stop() {
 /** @param {unknown} error */
 function refuse(error) {
   stop();
-  byId('answer').hidden = byId('edited').hidden = true;
+  byId('answer').hidden = byId('edited').hidden = byId('kept-notice').hidden = true;
   byId('query-error').textContent = `No answer: ${messageOf(error)}`;
 }
 
@@ -119,7 +145,9 @@ function submit(live) {
 
 export function startQueries() {
   startForm();
-  fill(byId('stretches'), status.stretches.map((stretch) => html('option', { value: stretch.name })));
+  const suggest = () => fill(byId('stretches'), [...names.stretches, ...names.districts].map(({ name }) => html('option', { value: name })));
+  suggest();
+  addEventListener('names', suggest);
   form.addEventListener('input', (event) => {
     if (event.target === field('live')) return;
     stop();

@@ -1,22 +1,38 @@
 // @ts-check
-// What the page knows of the whole levee, and which of several alarms or places is the worst.
-import { labels } from './format.js';
+// What the page knows of its view, and which of several alarms or places is the worst.
+import { count, labels } from './format.js';
 
-/** @import {Alarm, Label} from './types.js' */
+/** @import {Alarm, DistrictAlarms, Label} from './types.js' */
 
 /**
  * One subregion over the last two minutes. Alarming counts readings beyond a limit, those known only by their
  * band included, and missing the slots with no reading. Blind means that more could be alarming, and dark that too little is heard to tell.
- * Excusing means that it has retired sensors.
- * @typedef {{subregion: number, label: Label, reason: string, alarming: number, share: number, silent: number, missing: number,
+ * Excusing means that it has retired sensors. A cell of a wide view is rough: its alarming is not known, and its share only as high or not.
+ * @typedef {{subregion: number, label: Label, reason: string, alarming: number | null, share: number, silent: number, missing: number,
  *   highest: number | null, blind: boolean, dark: boolean, excusing: boolean}} Cell
  */
 
 /**
- * The open danger alarms, gravest first or null while they are not known, any reason to doubt that list, and every subregion's cell.
- * @type {{dangers: Alarm[] | null, doubt: string, cells: Cell[]}}
+ * Open has the open alarms that are listed, gravest first, and dangers those of that kind, or null while they are not known. Doubt is any reason to doubt
+ * that list. If the list is short, byDistrict counts all of the alarms. Unfolded has the ids of those that are shown in full. The cells are by subregion, in order.
+ * @type {{open: Alarm[], dangers: Alarm[] | null, doubt: string, byDistrict: DistrictAlarms[], unfolded: Set<string>, cells: Map<number, Cell>}}
  */
-export const situation = { dangers: null, doubt: '', cells: [] };
+export const situation = { open: [], dangers: null, doubt: '', byDistrict: [], unfolded: new Set(), cells: new Map() };
+
+/** With so many alarming readings, they are no longer isolated ones. The server's short overview goes by the same share. */
+export const highShare = 0.1;
+
+/** @param {Cell} cell */
+export const widespread = (cell) => cell.share >= highShare;
+
+/** All that a cell's colours and signs say, in words. @param {Cell} cell */
+export function cellText(cell) {
+  const { subregion, alarming, highest, label, reason } = cell;
+  const danger = situation.dangers?.find((alarm) => alarm.subregions.includes(subregion));
+  const readings = alarming === null ? widespread(cell) && 'many alarming readings' : count(alarming, 'alarming reading');
+  const facts = [danger && `danger alarm (${danger.level})`, readings, highest !== null && `highest ${highest.toFixed(1)} kPa`, cell.blind && 'more could be hidden'].filter(Boolean);
+  return `Subregion ${subregion}: ${facts.length ? `${facts.join(', ')}.\n` : ''}${label}${reason && `: ${reason}`}`;
+}
 
 /** A sort order: the greatest first by the first key, then by the next. @template T @param {(item: T) => number[]} keys @returns {(a: T, b: T) => number} */
 export const descending = (keys) => (a, b) => {
@@ -39,5 +55,5 @@ export function worstOf({ kind, peak, subregions }) {
   if (peak && subregions.includes(peak.subregion)) return peak.subregion;
   /** @param {Cell} c */
   const keys = (c) => (kind === 'danger' ? [c.share] : kind === 'silence' ? [c.silent] : [-labels.indexOf(c.label), c.missing]);
-  return subregions.flatMap((s) => situation.cells[s] ?? []).sort(descending(keys))[0]?.subregion ?? subregions[0];
+  return subregions.flatMap((s) => situation.cells.get(s) ?? []).sort(descending(keys))[0]?.subregion ?? subregions[0];
 }

@@ -2,8 +2,9 @@
 // The levee as a strip: for each subregion a bar of danger above a sign of trust.
 import { follow, params } from './address.js';
 import { byId, fill, html } from './dom.js';
-import { count, labels, signs } from './format.js';
+import { labels, signs } from './format.js';
 import { openMap } from './navigate.js';
+import { cellText } from './situation.js';
 
 /** @import {Cell} from './situation.js' */
 
@@ -20,20 +21,29 @@ function step(event, at) {
   next.button.focus();
 }
 
-/** @param {number} subregions */
+/** The subregions that the strip has cells for. */
+let laidOut = '';
+
+function markOpened() {
+  for (const { button } of cells) button.setAttribute('aria-current', String(params().get('map') === button.dataset.subregion));
+}
+follow(markOpened);
+
+/** @param {number[]} subregions */
 function layOut(subregions) {
-  cells = Array.from({ length: subregions }, (_, i) => {
+  laidOut = subregions.join();
+  cells = subregions.map((subregion, i) => {
     const gauge = html('span');
     const sign = html('span');
     const button = html('button', {
-      class: 'cell', 'data-subregion': i, tabindex: i ? -1 : 0,
-      onclick: () => openMap(i), onkeydown: (event) => step(event, i),
+      class: 'cell', 'data-subregion': subregion, tabindex: i ? -1 : 0,
+      onclick: () => openMap(subregion), onkeydown: (event) => step(event, i),
     }, gauge, sign);
     return { button, gauge, sign };
   });
-  fill(byId('strip'), Array.from({ length: Math.ceil(subregions / 10) }, (_, i) =>
-    html('div', { class: 'ten' }, html('small', {}, i * 10), cells.slice(i * 10, i * 10 + 10).map((c) => c.button))));
-  follow(() => cells.forEach((c, i) => c.button.setAttribute('aria-current', String(params().get('map') === String(i)))));
+  fill(byId('strip'), Array.from({ length: Math.ceil(subregions.length / 10) }, (_, i) =>
+    html('div', { class: 'ten' }, html('small', {}, subregions[i * 10]), cells.slice(i * 10, i * 10 + 10).map((c) => c.button))));
+  markOpened();
 
   /** @param {string} style @param {string} sign @param {string} meaning */
   const entry = (style, sign, meaning) => html('span', {}, html('span', { class: style }, sign), meaning);
@@ -45,18 +55,18 @@ function layOut(subregions) {
 
 /** @param {Cell[]} subregions @param {Set<number>} inDanger */
 export function drawStrip(subregions, inDanger) {
-  if (cells.length !== subregions.length) layOut(subregions.length);
-  byId('strip').classList.remove('stale');
+  const numbers = subregions.map((s) => s.subregion);
+  if (laidOut !== numbers.join()) layOut(numbers);
+  byId('strip').hidden = byId('strip-key').hidden = numbers.length === 0;
   subregions.forEach((s, i) => {
     const { button, gauge, sign } = cells[i];
-    gauge.className = `gauge${inDanger.has(i) ? ' in-danger' : ''}${s.blind ? ' blind' : ''}`;
-    gauge.textContent = inDanger.has(i) ? '▲' : s.blind ? '?' : '';
+    gauge.className = `gauge${inDanger.has(s.subregion) ? ' in-danger' : ''}${s.blind ? ' blind' : ''}`;
+    gauge.textContent = inDanger.has(s.subregion) ? '▲' : s.blind ? '?' : '';
     // The root keeps one reading in a thousand visible. The bar is full at a half.
     gauge.style.setProperty('--level', `${s.alarming ? Math.max(4, 100 * Math.sqrt(2 * s.share)) : 0}%`);
     sign.className = `sign ${s.label}`;
     sign.textContent = signs[s.label];
-    const highest = s.highest === null ? '' : `, highest ${s.highest.toFixed(1)} kPa`;
-    button.title = `Subregion ${s.subregion}: ${count(s.alarming, 'alarming reading')}${highest}.\n${s.label}${s.reason && `: ${s.reason}`}`;
+    button.title = cellText(s);
     button.setAttribute('aria-label', button.title);
   });
 }

@@ -9,6 +9,7 @@ import { drawMap } from './map.js';
 import { askAbout } from './navigate.js';
 import { sensorTable, unheardNote } from './sensors.js';
 import { stepFor, trendIn } from './trend.js';
+import { names } from './view.js';
 
 /** @import {Answer, Coverage, RadioMap, Sensor, Status} from './types.js' */
 
@@ -41,9 +42,9 @@ function drawHeading(subregion) {
   /** @param {number} to @param {string} text */
   const neighbour = (to, text) => to >= 0 && to < status.subregions && html('button', { 'data-key': to - subregion, onclick: () => go({ map: String(to) }) }, text);
   const km = [subregion, subregion + 1].map((s) => ((s * status.length) / 1000).toFixed(1));
-  const names = status.stretches.filter((s) => s.subregions.includes(subregion)).map((s) => `, ${s.name}`);
+  const stretches = names.stretches.filter((s) => s.subregions.includes(subregion)).map((s) => `, ${s.name}${s.protects ? ` (protects ${s.protects})` : ''}`);
   patch(heading,
-    html('h3', {}, `Subregion ${subregion}${names.join('')}, km ${km[0]} to ${km[1]}`),
+    html('h3', {}, `Subregion ${subregion}${stretches.join('')}, km ${km[0]} to ${km[1]}`),
     neighbour(subregion - 1, `‹ ${subregion - 1}`), neighbour(subregion + 1, `${subregion + 1} ›`),
     html('button', { onclick: () => askAbout([subregion]) }, 'Readings'),
     html('button', { onclick: close }, 'Close'));
@@ -54,7 +55,7 @@ async function look() {
   if (asked === null) return;
   const subregion = Number(asked);
   /** @type {Status} */
-  const { nodes: [node] } = await get('v1/status', { subregions: asked });
+  const { nodes: [node] } = await get('v1/status', { subregions: asked, only: 'nodes' });
   /** @type {[{sensors: Sensor[]} & Coverage, Answer, RadioMap | null]} */
   const [list, pressure, radio] = await Promise.all([
     get('v1/sensors', { subregions: `${Math.max(0, subregion - reach)}-${Math.min(status.subregions - 1, subregion + reach)}` }),

@@ -2,15 +2,22 @@
 // What the server sends. Times are RFC 3339 in UTC.
 
 /** @typedef {'complete' | 'gaps-explained' | 'suspect' | 'unavailable'} Label */
+/** @typedef {{from: number, to: number}} KM */
 /** @typedef {[number | null, number | null]} Band */
 /** @typedef {{unreachable?: number[], degraded?: boolean}} Coverage */
 /** @typedef {{more?: {before: string, alarms?: number, unacknowledged?: number}}} Paged */
 /** @typedef {{low: number | null, high: number | null}} Limits */
 /** @typedef {{subregion: number, state: string, reason?: string, audited: string, newest?: string, copies: number, challenges: number, dropped?: number, troubles?: string[]}} StorageNode */
 /**
- * @typedef {{control: number, controls: {control: number, shard?: number, state: string, reason?: string, url?: string, troubles?: string[]}[],
- *   stretches: {name: string, subregions: number[]}[], role: string, token_name?: string, now: string, watermark: string, start: string, subregions: number, sensors: number,
+ * @typedef {{control: number, gateway?: number, clock: {state: string, reason?: string}, edition: number, on_standby?: number[], no_standby_left?: number[], controls: {control: number, shard?: number, state: string, reason?: string, url?: string, troubles?: string[]}[],
+ *   role: string, token_name?: string, token_district?: string, now: string, watermark: string, start: string, subregions: number, sensors: number,
  *   period_seconds: number, length: number, width: number, limits: Record<string, Limits>, nodes: StorageNode[]}} Status
+ */
+/** @typedef {{edition: number, stretches: {name: string, subregions: number[], km?: number, protects?: string}[], districts: {name: string, subregions: string}[]}} Settings */
+/** @typedef {{shard_size: number, replicas: number, control: string[], gateways: string[]}} Servers */
+/**
+ * @typedef {{made_up: boolean,
+ *   features: {properties: {first_subregion: number, last_subregion: number, km: number[]}, geometry: {coordinates: [number, number][]}}[]}} Drawing
  */
 /**
  * @typedef {{subregion: number, label: Label, reason?: string, expected: number, delivered: number,
@@ -18,6 +25,10 @@
  */
 /** @typedef {Part & {readings: number, pending: number, banded_gaps: number, recovered: number, highest: number | null}} Summary */
 /** @typedef {{label: Label, watermark: string, from: string, to: string, subregions: Summary[]}} Overview */
+/**
+ * @typedef {{watermark: string, to: string, by_district: {subregions: string, labels: Partial<Record<Label, string>>, matches: number, highest?: number, highest_in?: number,
+ *   widespread?: string, silent?: string, dark?: string, retired?: string}[]}} BriefOverview
+ */
 /**
  * @typedef {{sensor: number, subregion: number, from: string, to: string, cause: string, reason: string,
  *   band?: Band, km?: number, witnesses: number, recovered?: boolean, value?: number, out_of_range?: boolean}} Gap
@@ -30,7 +41,7 @@
 /** @typedef {{reporting: number, over: number, silent: number, retired: number, revoked: number, unlocated?: number}} Census */
 /** @typedef {{sensor: number, subregion: number, time: string | null, value: number | null, band?: Band, km?: number}} LastReading */
 /**
- * @typedef {{km: {from: number, to: number}, subregion: number, stretches?: string[], label: Label, census: Census,
+ * @typedef {{km: {from: number, to: number}, subregion: number, stretches?: string[], protects?: string[], label: Label, census: Census,
  *   mean: number | null, silent_mean: number | null, silent_time?: string, place_unknown?: boolean, direction: Rate['direction'], rate?: Rate}} Place
  */
 /**
@@ -54,10 +65,14 @@
  *   opened: string, raised: string, asks?: string, closed: string | null, suspects: string[] | null, proven: string[] | null, reason: string,
  *   acknowledged: Action | null, acknowledgements: Action[], weights?: Record<string, number>,
  *   stretches?: string[], partly_in?: string[], km?: {from: number, to: number}, level?: string, peak?: Peak, rate?: Rate & {km: {from: number, to: number}}, why?: string,
+ *   district?: string, detail?: string, cells?: {km: {from: number, to: number}, level?: string}[],
+ *   location?: {lat: number, lon: number, made_up?: boolean}, protects?: string[], stretch_km?: {stretch: string, from: number, to: number}[],
  *   late?: boolean, during?: {from: string, to: string},
  *   history?: {at: string, level: string, subregions: string, peak: number}[]}} Alarm
  */
-/** @typedef {{sensor: number, kind: string, state: string, unheard?: boolean, subregion: number, last_heard: string | null, x: number, y: number}} Sensor */
+/** @typedef {{district: string, open: number, unacknowledged: number, kinds: Record<string, number | undefined>}} DistrictAlarms */
+/** @typedef {{alarms: Alarm[], by_district?: DistrictAlarms[]} & Coverage & Paged} AlarmList */
+/** @typedef {{sensor: number, kind: string, state: string, unheard?: boolean, home: number, subregion: number, last_heard: string | null, x: number, y: number}} Sensor */
 /** @typedef {{node: number, incarnation: string, challenge: boolean, from: string, to: string, rows: number, signed: string}} Reply */
 /**
  * @typedef {{subregion: number, band?: Band, value?: number, witnesses: number[] | null, replies: Reply[] | null,

@@ -1,11 +1,13 @@
 // @ts-check
 // Where it is worst now: the highest places with their trends, the highest sensors, and what is out of sight.
-import { get, messageOf, poll, refresh } from './api.js';
+import { messageOf, refresh } from './api.js';
 import { byId, html, patch } from './dom.js';
 import { badge, bandText, count, measure, number, places, rateText } from './format.js';
 import { age } from './link.js';
 import { askAbout, followButton } from './navigate.js';
+import { situation } from './situation.js';
 import { table } from './table.js';
+import { pollView, view } from './view.js';
 
 /** @import {Census, LastReading, Latest, Place} from './types.js' */
 
@@ -13,9 +15,9 @@ const rowsShown = 5;
 
 const arrows = { rising: '↗', steady: '→', falling: '↘', unclear: '?' };
 
-/** A value is red only beyond an alarm limit. @param {Latest} latest @param {number | null} value @param {string} text */
+/** A value is red and bold only beyond an alarm limit. @param {Latest} latest @param {number | null} value @param {string} text */
 function marked({ limits: { low, high } }, value, text) {
-  return html('b', { class: value !== null && (value > (high ?? Infinity) || value < (low ?? -Infinity)) && 'beyond' }, text);
+  return html('span', { class: value !== null && (value > (high ?? Infinity) || value < (low ?? -Infinity)) && 'beyond' }, text);
 }
 
 /** @param {{census: Census}} place */
@@ -42,11 +44,12 @@ function meanOf(latest, place) {
 /** @param {Latest} latest */
 function placeTable(latest) {
   const shown = latest.places.slice(0, rowsShown);
-  const blind = latest.subregions.filter((s) => s.label === 'unavailable' || isBlind(s)).map((s) => s.subregion);
+  const parts = view.wide ? [...situation.cells.values()].filter((s) => s.dark) : latest.subregions.filter((s) => s.label === 'unavailable' || isBlind(s));
+  const blind = parts.map((s) => s.subregion);
   return html('div', { id: 'worst-places' },
     table(shown, {
       km: (p) => placeButton(latest, p),
-      Subregion: (p) => [p.subregion, p.stretches && ` ${p.stretches.join(', ')}`],
+      Subregion: (p) => [p.subregion, p.stretches && ` ${p.stretches.join(', ')}`, p.protects && ` → ${p.protects.join(', ')}`],
       Mean: (p) => meanOf(latest, p),
       Trend: (p) => html('span', { class: p.direction, title: p.rate ? rateText(p.rate, latest.query.unit) : 'Too few readings arrive.' }, `${arrows[p.direction]} ${p.direction}`),
       Label: (p) => badge(p.label),
@@ -78,8 +81,9 @@ function sensorTable(latest) {
 export function watchWorst() {
   const kind = byId('worst-kind', HTMLSelectElement);
   kind.addEventListener('change', refresh);
-  poll(5000, async () => {
-    const params = { kind: kind.value, top: String(rowsShown), gaps: 'count' };
+  addEventListener('view', () => patch(byId('worst'), html('p', { class: 'quiet' }, 'Fetching…')));
+  pollView(5000, async (get) => {
+    const params = { kind: kind.value, top: String(rowsShown), gaps: 'count', ...(view.wide ? { parts: 'none' } : null) };
     /** @type {Latest[]} */
     const [byPlace, bySensor] = await Promise.all([get('v1/latest', { ...params, by: 'place' }), get('v1/latest', params)]);
     patch(byId('worst'), placeTable(byPlace), sensorTable(bySensor));
