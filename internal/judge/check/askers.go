@@ -17,7 +17,7 @@ type Askers struct {
 	// StaffInCrowd is the staff's queries that were due while a crowd was asking.
 	StaffInCrowd Spread `json:"staff_in_crowd"`
 	Viewers      Spread `json:"viewers"`
-	// Center is by what was asked for, with all that consoles ask as "console".
+	// Center is by what was asked for, with all that consoles ask as "console", and the short forms apart.
 	Center map[string]*CenterWaits `json:"center"`
 	// CenterUnavailable is of the healthy parts of its overviews and latest values. A quick reply is worth little without them.
 	CenterUnavailable Ratio `json:"center_healthy_unavailable"`
@@ -50,6 +50,8 @@ func (a *Askers) AddCall(c *loadgen.Call) {
 	sort, wait := string(c.Route), c.Received.Sub(c.Due)
 	if c.Console {
 		sort = "console"
+	} else if c.Short() {
+		sort = "short " + sort
 	}
 	if c.Error != "" {
 		wait = Infinite

@@ -35,7 +35,8 @@
 //
 // An overview or a reply of /v1/latest is held to the rules for an answer's window and labels. An overview's part may count
 // only readings that were taken, and if it is complete, must count all that are stored. A latest value must have been read,
-// and no complete part may hold a newer one.
+// and no complete part may hold a newer one. An overview by district must label each subregion once, and a district must count
+// all that its complete subregions have stored. Of latest values without parts, it is checked only that they were read.
 //
 // The checker excuses a stored reading only if its primary and a backup failed together and every disk known to have
 // had it is gone or out of reach. Even then the reading may not be missing from a complete answer. It does not check

@@ -106,6 +106,36 @@ func TestTheCentersRepliesAreChecked(t *testing.T) {
 	}
 }
 
+func TestAnOverviewByDistrictIsChecked(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(*world, *api.DistrictSummary)
+		want  Rule
+	}{
+		"a true one":       {func(*world, *api.DistrictSummary) {}, ""},
+		"a match less":     {func(_ *world, d *api.DistrictSummary) { d.Matches-- }, completeIsWhole},
+		"too low":          {func(_ *world, d *api.DistrictSummary) { *d.Highest-- }, completeIsWhole},
+		"a subregion less": {func(_ *world, d *api.DistrictSummary) { d.Subregions = "0-2" }, answersTheQuery},
+		"a hidden label":   {func(_ *world, d *api.DistrictSummary) { d.Labels = map[api.Label]string{api.Suspect: "2"} }, answersTheQuery},
+		"a dead node":      {func(w *world, _ *api.DistrictSummary) { w.fault("kill", "storage 5", 5, start) }, downUnavailable},
+	} {
+		w := newWorld()
+		w.completed()
+		a := w.Answer
+		brief := &api.BriefOverview{Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, ByDistrict: []api.DistrictSummary{
+			{District: "West", Subregions: "0-3", Label: api.Complete, Matches: 1, Highest: new(83.4)},
+			{District: "East", Subregions: "4-7", Label: api.Complete},
+		}}
+		c.spoil(w, &brief.ByDistrict[0])
+		checker := w.checker(Options{})
+		checker.Call(&loadgen.Call{
+			Route: loadgen.Overview, Parameters: "kind=pressure&above=80&last=1m&by=district", Due: w.Due, Sent: w.Sent, Received: w.Received, Brief: brief,
+		})
+		if r := checker.Result(); r.Broken[c.want] != count(c.want != "") || r.BrokenPromises != r.Broken[c.want] {
+			t.Errorf("%s: %s", name, r.Details())
+		}
+	}
+}
+
 var flooding = &Flooding{Began: start, Districts: []roster.Span{{Last: 3}, {First: 4, Last: 7}}, Flooded: []int{5}, Surge: true}
 
 // watchSilently has the watcher's stream show one reading, and then nothing until it is closed five minutes on.

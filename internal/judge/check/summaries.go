@@ -23,11 +23,19 @@ func (c *Checker) Call(call *loadgen.Call) {
 
 // summarised checks a call's reply, and returns its parts.
 func (j *judge) summarised(call *loadgen.Call) []*part {
+	if call.Latest != nil && call.Short() {
+		j.shortLatest(call)
+		return nil
+	}
 	x := j.asAnswer(call)
 	if x == nil {
 		return nil
 	}
 	parts := j.parts(x, nil)
+	if call.Brief != nil {
+		j.brief(call.Brief, parts)
+		return parts
+	}
 	for _, p := range parts {
 		if call.Overview != nil {
 			j.summary(p, &call.Overview.Subregions[p.index])
@@ -61,6 +69,11 @@ func (j *judge) asAnswer(call *loadgen.Call) *loadgen.Exchange {
 			x.Answer.Subregions = append(x.Answer.Subregions, o.Subregions[i].Part)
 		}
 		x.Query.Query, err = api.ParseQuery(parameters)
+	case call.Brief != nil:
+		parameters.Del("by")
+		if x.Query.Query, err = api.ParseQuery(parameters); err == nil {
+			x.Answer, err = labelsOf(call.Brief)
+		}
 	case call.Latest != nil:
 		var q api.LatestQuery
 		q, err = api.ParseLatestQuery(parameters)
@@ -126,13 +139,17 @@ func (j *judge) summary(p *part, s *api.Summary) {
 		return
 	}
 	stored := noReadings()
+	if j.addStored(&stored, p); !shown.holds(stored) {
+		j.broke(completeIsWhole, p, "its summary is of %+v, but the readings stored are %+v", shown, stored)
+	}
+}
+
+// addStored adds the readings that a part must count if it is complete.
+func (j *judge) addStored(stored *extent, p *part) {
 	for _, r := range j.wanted(p) {
 		if r.time <= p.answer.Watermark && j.mustCount(r, p.asked) {
 			stored.add(r.value)
 		}
-	}
-	if !shown.holds(stored) {
-		j.broke(completeIsWhole, p, "its summary is of %+v, but the readings stored are %+v", shown, stored)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,7 @@ const (
 	Latest   Route = "latest"
 	Alarms   Route = "alarms"
 	Status   Route = "status"
+	Actions  Route = "actions"
 )
 
 // Call is a request of the national center about the whole levee, other than a range query, and how it went.
@@ -37,10 +39,19 @@ type Call struct {
 	Due, Sent, Received roster.Time
 	Bytes               int
 	Error               string
-	// Overview or Latest is the reply to that route, once the Call has been played back.
+	// Overview, Brief or Latest is the reply to that route, once the Call has been played back.
 	Overview *api.Overview
+	Brief    *api.BriefOverview
 	Latest   *api.Latest
 }
+
+// Short reports whether the call asks for its route's short form, which does not list every subregion.
+func (call *Call) Short() bool {
+	return strings.Contains(call.Parameters, byDistrict) || strings.Contains(call.Parameters, noParts)
+}
+
+// These parameters ask for short forms.
+const byDistrict, noParts = "by=district", "parts=none"
 
 // PlannedCall is a Call that has yet to be made, and how long after the start of the load it is due.
 type PlannedCall struct {
@@ -55,18 +66,20 @@ func everythingAlarming(window time.Duration) Query {
 	return Query{Class: Everywhere, Asker: Center, Query: api.Query{Kind: "pressure", Above: new(AlarmLimit), Last: window}}
 }
 
-// consolePolls are what the console's first page asks, and how often.
+// consolePolls are what the console's view of a nation asks, and how often.
 var consolePolls = []struct {
 	every      time.Duration
 	route      Route
 	parameters string
 }{
-	{time.Second / 2, Status, ""},
-	{time.Second, Alarms, "limit=20"},
-	{2 * time.Second, Overview, "kind=pressure&above=80&last=2m"},
-	{2 * time.Second, Status, ""},
-	{5 * time.Second, Latest, "kind=pressure&top=5&gaps=count&by=place"},
-	{5 * time.Second, Latest, "kind=pressure&top=5&gaps=count"},
+	{time.Second / 2, Status, "only=own"},
+	{time.Second, Alarms, "limit=20&" + byDistrict},
+	{2 * time.Second, Overview, "kind=pressure&above=80&last=2m&" + byDistrict},
+	{2 * time.Second, Status, "only=nodes&" + byDistrict},
+	{5 * time.Second, Latest, "kind=pressure&top=5&gaps=count&by=place&" + noParts},
+	{5 * time.Second, Latest, "kind=pressure&top=5&gaps=count&" + noParts},
+	{10 * time.Second, Actions, "only=notes&limit=208"},
+	{10 * time.Second, Actions, "only=actions&limit=208"},
 }
 
 // Calls yields the national center's in order, without end. It changes none of the other queries.
@@ -109,8 +122,23 @@ func (g *Generator) Calls() iter.Seq[PlannedCall] {
 	}
 }
 
-// list draws an overview, the latest values or the alarms. The share Example of them are the usual ones, and the rest vary.
+// inFull is the share of the center's lists that a program asks for with every subregion or alarm in them.
+const inFull = 0.1
+
+// list draws an overview, the latest values or the alarms, mostly in the short form.
 func (g *Generator) list() Call {
+	call, short := g.fullList(), byDistrict
+	if call.Route == Latest {
+		short = noParts
+	}
+	if !g.chance(inFull) {
+		call.Parameters = strings.TrimPrefix(call.Parameters+"&"+short, "&")
+	}
+	return call
+}
+
+// fullList draws one in full. The share Example of them are the usual ones, and the rest vary.
+func (g *Generator) fullList() Call {
 	usual := g.chance(g.mix.Example)
 	switch g.random.IntN(3) {
 	case 0:
@@ -179,12 +207,15 @@ func (call *Call) make(ctx context.Context, c *client.Client) *client.Reply {
 // decode completes a call from its reply's body.
 func (call *Call) decode(body []byte) {
 	var err error
-	if call.Route == Overview {
-		err = client.Decode(body, &call.Overview)
-	} else {
+	switch {
+	case call.Route == Latest:
 		err = client.Decode(body, &call.Latest)
+	case call.Short():
+		err = client.Decode(body, &call.Brief)
+	default:
+		err = client.Decode(body, &call.Overview)
 	}
 	if err != nil {
-		call.Overview, call.Latest, call.Error = nil, nil, err.Error()
+		call.Overview, call.Brief, call.Latest, call.Error = nil, nil, nil, err.Error()
 	}
 }

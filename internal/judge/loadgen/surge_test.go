@@ -82,7 +82,7 @@ func TestTheCenterCallsAtItsRates(t *testing.T) {
 		} else {
 			lists[c.Route]++
 		}
-		parameters, err := url.ParseQuery(c.Parameters)
+		parameters, err := url.ParseQuery(strings.NewReplacer(byDistrict, "", noParts, "").Replace(c.Parameters))
 		if err == nil && c.Route == Overview {
 			_, err = api.ParseQuery(parameters)
 		} else if err == nil && c.Route == Latest {
@@ -92,7 +92,7 @@ func TestTheCenterCallsAtItsRates(t *testing.T) {
 			t.Fatalf("%+v: %v", c, err)
 		}
 	}
-	if !near(lists[Overview], 2500.0/3) || !near(lists[Latest], 2500.0/3) || !near(lists[Alarms], 2500.0/3) || !near(polls, 20*4.4*97.5) {
+	if !near(lists[Overview], 2500.0/3) || !near(lists[Latest], 2500.0/3) || !near(lists[Alarms], 2500.0/3) || !near(polls, 20*4.6*97.5) {
 		t.Errorf("%v, and %d polls", lists, polls)
 	}
 }
