@@ -51,7 +51,7 @@ func (a *Askers) AddCall(c *loadgen.Call) {
 	if c.Console {
 		sort = "console"
 	} else if c.Short() {
-		sort = "short " + sort
+		sort += " (short)"
 	}
 	if c.Error != "" {
 		wait = Infinite

@@ -45,7 +45,7 @@ func commonest(counts map[string]int) []string {
 
 // Line formats one line of a summary.
 func Line(name, format string, args ...any) string {
-	return fmt.Sprintf("%-16s%s\n", name, fmt.Sprintf(format, args...))
+	return fmt.Sprintf("%-15s %s\n", name, fmt.Sprintf(format, args...))
 }
 
 // Summary gives the verdict and every figure that was measured, a line each.
