@@ -2,7 +2,11 @@ package httpapi
 
 import (
 	"context"
+	"slices"
+	"time"
 
+	"example.com/levee/internal/gateway/convoy"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/shard/control"
 )
 
@@ -18,15 +22,9 @@ func (s *Server) catchUpFor(c *call) (awake bool) {
 	if s.Plan.Replicas == 1 {
 		return true
 	}
-	check, settled := s.Node.CheckAwake(s.Now()), false
-	look := s.awaitLook(c.Context(), func() bool {
-		if !settled {
-			awake, settled = check(s.Now())
-		}
-		return settled
-	})
-	c.Request = c.WithContext(context.WithValue(c.Context(), lookKey{}, look))
-	return awake
+	found := s.awaitLook(c.Context(), true)
+	c.Request = c.WithContext(context.WithValue(c.Context(), lookKey{}, found.look))
+	return found.awake
 }
 
 // lookFor returns a request's look, or a new one for work that is no request.
@@ -34,7 +32,7 @@ func (s *Server) lookFor(ctx context.Context) *control.Look {
 	if look, found := ctx.Value(lookKey{}).(*control.Look); found {
 		return look
 	}
-	return s.awaitLook(ctx, func() bool { return true })
+	return s.awaitLook(ctx, false).look
 }
 
 // withLook returns a context that has one.
@@ -42,13 +40,42 @@ func (s *Server) withLook(ctx context.Context) context.Context {
 	return context.WithValue(ctx, lookKey{}, s.lookFor(ctx))
 }
 
-// awaitLook also asks another question, so that the two share their round trips.
-func (s *Server) awaitLook(ctx context.Context, also func() bool) *control.Look {
-	look := s.Node.BeginLook(s.Now())
+// looked is what one wait for that word has found.
+type looked struct {
+	look  *control.Look
+	awake bool
+}
+
+// lookLanes has the requests that wait together share one look, which begins after the last of them came.
+// Each look polls the node under its lock, so in an overload one for each list would keep the ledger from the readings.
+// The key says whether to check that the process is awake as well.
+type lookLanes = convoy.Lanes[bool, struct{}, looked]
+
+// lookSpacing is how long a request waits for the look before its own to end, in a process that keeps up.
+const lookSpacing = 20 * time.Millisecond
+
+func (s *Server) awaitLook(ctx context.Context, checkAwake bool) looked {
+	found, err := s.looks.Join(ctx, checkAwake, time.Duration(float64(lookSpacing)*s.Overload()), struct{}{})
+	if err != nil {
+		return looked{look: s.Node.BeginLook(s.Now())} // nothing has been heard for it, so it vouches for nothing
+	}
+	return found[0]
+}
+
+// takeLook asks both questions at once, so that they share their round trips.
+func (s *Server) takeLook(ctx context.Context, checkAwake bool, callers []struct{}) []looked {
+	var check func(roster.Time) (awake, settled bool)
+	if checkAwake {
+		check = s.Node.CheckAwake(s.Now())
+	}
+	found, checked := looked{look: s.Node.BeginLook(s.Now())}, !checkAwake
 	s.until(ctx, control.PeerWait+s.Plan.Deadline+s.Node.RoundTrip()*3/2, func() bool {
-		other, settled := also(), look.Settled(s.Now())
+		if !checked {
+			found.awake, checked = check(s.Now())
+		}
+		settled := found.look.Settled(s.Now())
 		s.Wake()
-		return other && settled
+		return checked && settled
 	})
-	return look
+	return slices.Repeat([]looked{found}, len(callers))
 }

@@ -105,6 +105,7 @@ type Server struct {
 	gate, sideGate, passGate *admit.Gate
 	strangers                *strangers
 	shedder                  admit.Shedder
+	looks                    lookLanes
 	refusals                 *refusalPace
 	compression              compression
 	spared                   atomic.Bool
@@ -208,6 +209,7 @@ func newServer(o Options, shard int, own ownShard) (*Server, error) {
 	s.feeds = newFeeds(s, s.sockets.MostStreams())
 	s.metrics = newMetrics(s)
 	s.peers.failures = s.metrics.shardFailures
+	s.looks.Run = s.takeLook
 	s.mux = s.newMux()
 	return s, nil
 }
