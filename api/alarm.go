@@ -124,6 +124,23 @@ func CompareGravity(a, b *Alarm) int {
 	return cmp.Or(cmp.Compare(class(a), class(b)), cmp.Compare(a.Step, b.Step))
 }
 
+// CompareUrgency puts an open alarm above a closed one, then one that asks above one that has been acknowledged, and then the graver.
+func CompareUrgency(a, b *Alarm) int {
+	rank := func(a *Alarm) int {
+		switch {
+		case a.Closed != nil:
+			return 0
+		case a.Acknowledged != nil:
+			return 1
+		}
+		return 2
+	}
+	if order := cmp.Compare(rank(a), rank(b)); order != 0 || a.Closed != nil {
+		return order
+	}
+	return CompareGravity(a, b)
+}
+
 // Place says where the alarm is, such as "subregions 3-5 and control 1".
 func (a *Alarm) Place() string {
 	var places []string

@@ -22,7 +22,7 @@ const gravestShown = 10
 
 // print puts the open alarms first, from the gravest, and leaves the closed ones in their order.
 func (v alarmView) print(out io.Writer, alarms []api.Alarm) error {
-	slices.SortStableFunc(alarms, func(a, b api.Alarm) int { return compareUrgency(&b, &a) })
+	slices.SortStableFunc(alarms, func(a, b api.Alarm) int { return api.CompareUrgency(&b, &a) })
 	open := alarms
 	if i := slices.IndexFunc(alarms, func(a api.Alarm) bool { return a.Closed != nil }); i >= 0 {
 		open = alarms[:i]
@@ -46,23 +46,6 @@ func (v alarmView) print(out io.Writer, alarms []api.Alarm) error {
 		fmt.Fprintf(out, "\nThose are the gravest %d. For the rest, add --district NAME or --all.\n", len(shown))
 	}
 	return nil
-}
-
-// compareUrgency puts an open alarm above a closed one, then one that asks above one that has been acknowledged, and then the graver.
-func compareUrgency(a, b *api.Alarm) int {
-	rank := func(a *api.Alarm) int {
-		switch {
-		case a.Closed != nil:
-			return 0
-		case a.Acknowledged != nil:
-			return 1
-		}
-		return 2
-	}
-	if order := cmp.Compare(rank(a), rank(b)); order != 0 || a.Closed != nil {
-		return order
-	}
-	return api.CompareGravity(a, b)
 }
 
 // byDistrict groups open alarms. The district with the gravest comes first, and so does that alarm in it.

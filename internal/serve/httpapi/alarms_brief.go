@@ -34,30 +34,11 @@ func (s *Server) briefAlarms(c *call) error {
 		open[i] = entry.described()
 	}
 	list := api.Alarms{Alarms: []api.Alarm{}, ByDistrict: s.alarmsByDistrict(subregions, open), Coverage: end.Coverage}
-	slices.SortStableFunc(open, gravestFirst)
+	slices.SortStableFunc(open, func(a, b *api.Alarm) int { return api.CompareUrgency(b, a) })
 	for _, a := range open[:min(len(open), cmp.Or(page, &api.Page{Limit: api.UsualGravest}).Limit)] {
 		list.Alarms = append(list.Alarms, *s.showAlarm(alarmEntry{Alarm: a}))
 	}
 	return c.writeJSON(http.StatusOK, &list)
-}
-
-// gravestFirst puts those that want an acknowledgement first, and among equals the dangers, by level and step.
-func gravestFirst(a, b *api.Alarm) int {
-	before := func(is func(*api.Alarm) bool) int {
-		switch {
-		case is(a) == is(b):
-			return 0
-		case is(a):
-			return -1
-		}
-		return 1
-	}
-	return cmp.Or(
-		before(func(a *api.Alarm) bool { return a.Acknowledged == nil }),
-		before(func(a *api.Alarm) bool { return a.Kind == api.Danger }),
-		before(func(a *api.Alarm) bool { return a.Level == api.LevelAction }),
-		cmp.Compare(b.Step, a.Step),
-	)
 }
 
 // alarmsByDistrict counts each open alarm once, in the district of its first subregion. One about a process alone is in none.

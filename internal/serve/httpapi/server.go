@@ -117,6 +117,7 @@ type Server struct {
 	certificate              atomic.Pointer[tls.Certificate]
 	certificateDue           atomic.Bool
 	webhook                  *webhook.Sender
+	plannedDesks             atomic.Pointer[plannedDesks]
 	webhookAddress           *webhookAddress
 	stalls                   *stallDetector // nil until Serve
 	absences                 absences

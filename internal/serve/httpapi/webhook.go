@@ -25,13 +25,29 @@ func (s *Server) newWebhook() (_ *webhook.Sender, err error) {
 	})
 }
 
+// plannedDesks is the desks under one plan. Each status and pulse asks for them, and their keys take a while to derive.
+type plannedDesks struct {
+	under *roster.Plan
+	all   []webhook.Desk
+}
+
 // desks returns the network's, and then those of the districts that have a part of this shard, or had until they were last redrawn.
 func (s *Server) desks() []webhook.Desk {
-	inForce, owned, record := s.Plan.InForce(), s.Plan.Owned(s.Index), s.Node.Deliveries()
+	planned := s.plannedDesks.Load()
+	if inForce := s.Plan.InForce(); planned == nil || planned.under != inForce {
+		planned = &plannedDesks{inForce, s.planDesks(inForce)}
+		s.plannedDesks.Store(planned)
+	}
+	desks := slices.Clone(planned.all)
+	desks[0].URL = s.webhookAddress.current()
+	return desks
+}
+
+// planDesks leaves out the network's URL, which a revision can change too.
+func (s *Server) planDesks(inForce *roster.Plan) []webhook.Desk {
+	owned, record := s.Plan.Owned(s.Index), s.Node.Deliveries()
 	var network roster.DistrictID
-	desks := []webhook.Desk{{
-		URL: s.webhookAddress.current(), Secret: s.Authority.Webhook(network), Record: record.Words(network), Wants: func(*api.Alarm) bool { return true },
-	}}
+	desks := []webhook.Desk{{Secret: s.Authority.Webhook(network), Record: record.Words(network), Wants: func(*api.Alarm) bool { return true }}}
 	districts := inForce.DistrictsIn(owned)
 	for b := range inForce.BlocksAt(owned, inForce.RedrawnAt()-1) {
 		if slices.Contains(inForce.DistrictIDs(), b.District) && !slices.Contains(districts, b.District) {

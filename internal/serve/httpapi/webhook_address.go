@@ -53,6 +53,9 @@ func (a *webhookAddress) networks() string {
 
 // unseal returns "" for nothing.
 func (a *webhookAddress) unseal(sealed []byte) string {
+	if sealed == nil {
+		return ""
+	}
 	address, _ := a.server.Authority.OpenWebhook(sealed)
 	return address
 }
