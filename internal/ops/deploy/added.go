@@ -45,7 +45,7 @@ func (d Directory) seatAdded(before Layout, state *revision.State, answers func(
 		}
 	}
 	c := d.presentCenter(hosts, answers)
-	c.patient = true
+	c.adding = true
 	if err := c.fill(); err != nil {
 		return nil, fmt.Errorf("%w: %s", err, addAdvice)
 	}

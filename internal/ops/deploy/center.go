@@ -17,8 +17,9 @@ type center struct {
 	// choices has the machines for replicas, standbys and gateways, by the role in the list.
 	choices map[message.Role][]Host
 	answers func(host string) bool
-	// patient lets a standby or gateway wait for a machine that does not answer, rather than be crowded for good.
-	patient bool
+	// adding says that the processes which have seats keep them. A replica then avoids its standby, which would otherwise
+	// make way. And a standby or gateway waits for a machine that does not answer, rather than be crowded for good.
+	adding bool
 	seats   map[message.Addr]Host
 	// load counts each machine's processes, by the role in the list.
 	load map[string]map[message.Role]int
@@ -98,7 +99,7 @@ func (c *center) crowdingAt(who message.Addr, h Host, rivals []Host) crowding {
 	case message.Gateway:
 		return crowding{atSite, besideStorage, onMachine}
 	}
-	if standby, found := c.Plan.StandbyOf(c.Plan.Serves(who.Index)); found && c.seats[message.ControlAddr(standby)].Name == h.Name {
+	if standby, found := c.Plan.StandbyOf(c.Plan.Serves(who.Index)); found && c.adding && c.seats[message.ControlAddr(standby)].Name == h.Name {
 		return crowding{onMachine, atSite, 1}
 	}
 	return crowding{onMachine, atSite}
@@ -123,7 +124,7 @@ func (c *center) admits(role message.Role, h Host, rivals []Host) bool {
 	if role == message.Control {
 		return c.answers(h.Name) && !slices.ContainsFunc(rivals, func(rival Host) bool { return rival.Name == h.Name })
 	}
-	return (c.patient || c.answers(h.Name)) && (!h.takes(message.Storage) || c.load[h.Name][message.Control] > 0)
+	return (c.adding || c.answers(h.Name)) && (!h.takes(message.Storage) || c.load[h.Name][message.Control] > 0)
 }
 
 // best returns the least crowded machine for a process, and of those the idlest.
@@ -159,21 +160,38 @@ func (c *center) fill() error {
 	return nil
 }
 
+// liftCrowded takes each replica off its machine that would be less crowded elsewhere. They are then
+// seated together, so that none has to move to a machine which the others are about to leave empty.
+func (c *center) liftCrowded() {
+	for _, who := range slices.Backward(message.Controls(c.Plan.ActiveControls())) { // so a shard's first replica stays
+		from, seated := c.seats[who]
+		if to, found := c.best(who); seated && found && c.answers(from.Name) && c.compareCrowding(who, from, to) > 0 {
+			c.put(who, "")
+		}
+	}
+}
+
+// compareCrowding is positive if a process would be more crowded on the first of two machines.
+func (c *center) compareCrowding(who message.Addr, first, second Host) int {
+	rivals := c.rivals(who)
+	a, b := c.crowdingAt(who, first, rivals), c.crowdingAt(who, second, rivals)
+	return slices.Compare(a[:], b[:])
+}
+
 // improve moves each process that would be less crowded elsewhere, or whose machine has two more of its kind than one that is as good.
 // It takes nothing from a machine that does not answer.
 func (c *center) improve() {
 	for moved := true; moved; {
 		moved = false
-		for _, who := range slices.Backward(c.Center()) { // so a shard's first replica stays, and its last one goes
+		for _, who := range slices.Backward(c.Center()) {
 			from := c.seats[who]
 			to, found := c.best(who)
 			if !found || !c.answers(from.Name) {
 				continue
 			}
-			role, rivals := c.ListedRole(who), c.rivals(who)
-			here, there := c.crowdingAt(who, from, rivals), c.crowdingAt(who, to, rivals)
-			worse := cmp.Or(slices.Compare(here[:], there[:]), c.load[from.Name][role]-c.load[to.Name][role]-1)
-			exposed := role != message.Control && !c.admits(role, from, rivals)
+			role := c.ListedRole(who)
+			worse := cmp.Or(c.compareCrowding(who, from, to), c.load[from.Name][role]-c.load[to.Name][role]-1)
+			exposed := role != message.Control && !c.admits(role, from, nil)
 			if worse > 0 || exposed {
 				c.put(who, to.Name)
 				moved = true

@@ -52,6 +52,7 @@ func (p Placement) replan(wanted []Host, answers func(host string) bool) (moves 
 // replanCenter is replan for replicas, standbys and gateways.
 func (p Placement) replanCenter(wanted []Host, answers func(host string) bool) (moves []Move, _ error) {
 	c := p.presentCenter(wanted, answers)
+	c.liftCrowded()
 	if err := c.fill(); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package deploy
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -168,6 +169,10 @@ func TestNamingTheSitesPartsReplicasThatShareOne(t *testing.T) {
 	if doubts := d.Doubts(); len(doubts) != 1 || !strings.Contains(doubts[0], "not safe") {
 		t.Errorf("the doubts are %q", doubts)
 	}
+	moves, err := d.replanCenter(named, func(string) bool { return true })
+	if replicas := slices.DeleteFunc(moves, func(m Move) bool { return d.IsReserve(m.Who) }); err != nil || len(replicas) != 4 {
+		t.Errorf("four shards take the moves %v (%v)", replicas, err)
+	}
 	carryOut(t, d, named)
 	checkSites(t, d, "north", "south")
 }
@@ -181,5 +186,51 @@ func TestWithNoSitesARepairPrefersAnIdleMachine(t *testing.T) {
 	carryOut(t, d, list(t, 3, lines[1:]...), "a")
 	if to := d.HostOf(lost[0]); len(d.On(to)) != 1 {
 		t.Errorf("%s runs %v", to, d.On(to))
+	}
+}
+
+// Lists are drawn at random, with sites or without, and with machines that run storage too.
+func TestAnyChangeOfTheCenterEndsSafeOrIsRefused(t *testing.T) {
+	changed := 0
+	for seed := range uint64(600) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		draw := func() []Host {
+			var lines []string
+			sites := random.IntN(4)
+			for _, machine := range random.Perm(9)[:2+random.IntN(7)] {
+				line := fmt.Sprint("c", machine, " ", []string{"control", "control", "control", "control,storage", "standby,gateway"}[random.IntN(5)])
+				if sites > 0 {
+					line += fmt.Sprint(" site=", machine%(sites+1))
+				}
+				lines = append(lines, line)
+			}
+			return list(t, 5, lines...)
+		}
+		config := wide(1 + random.IntN(6))
+		d, err := Options{Hosts: draw()}.place("", Network{Config: config})
+		wanted := draw()
+		if err != nil || d.CheckHosts(wanted) != nil {
+			continue
+		}
+		changed++
+		for _, h := range wanted {
+			d.changes.learn(revision.Placement{Machines: map[string]revision.Machine{h.Name: d.changes.line(h, true)}})
+		}
+		carryOut(t, d, wanted)
+		for shard := range d.Plan.Shards() {
+			of := message.Controls(d.Plan.ProcessesOf(shard))
+			if site := siteOf(d, of[0]); site != "" && (site == siteOf(d, of[1]) || slices.Contains([]string{d.HostOf(of[0]), d.HostOf(of[1])}, d.HostOf(of[2]))) {
+				t.Errorf("seed %d: shard %d is on %s, %s and %s", seed, shard, d.HostOf(of[0]), d.HostOf(of[1]), d.HostOf(of[2]))
+			}
+		}
+		for _, who := range slices.DeleteFunc(d.Center(), func(who message.Addr) bool { return !d.IsReserve(who) }) {
+			h, _ := d.locate(who)
+			if h.takes(message.Storage) && !slices.ContainsFunc(d.On(h.Name), func(other message.Addr) bool { return d.ListedRole(other) == message.Control }) {
+				t.Errorf("seed %d: %s brings secrets to %s", seed, who, h.Name)
+			}
+		}
+	}
+	if changed < 150 {
+		t.Errorf("only %d lists were taken", changed)
 	}
 }
