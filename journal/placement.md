@@ -60,6 +60,9 @@ A standby or gateway is seated on a machine that is out, if the others would cro
 
 A sleeping standby that is out holds up no change, if most of its shard's storage nodes have that. They are the ones that wake it.
 
+A network of 0.6.0 with four shards on 17 machines got them so, with a control machine and a storage machine down. So did 125 shards of three subregions on 42 machines, of which three were down, between two builds of this release.
+That command took 229 s on one overloaded computer and one disk, which says nothing of a real fleet. The 125 sleeping standbys then used 0.8 cores, and 61 MB each.
+
 ## Growth still restarts every shard
 
 [The argument](quorums.md#not-built) shows that far shards need not *vote* with every process. It does not show that they can go on under the old plan, and they cannot:

@@ -20,7 +20,7 @@ type center struct {
 	// adding says that the processes which have seats keep them. A replica then avoids its standby, which would otherwise
 	// make way. And a standby or gateway waits for a machine that does not answer, rather than be crowded for good.
 	adding bool
-	seats   map[message.Addr]Host
+	seats  map[message.Addr]Host
 	// load counts each machine's processes, by the role in the list.
 	load map[string]map[message.Role]int
 }

@@ -58,19 +58,23 @@ func (r remote) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 			}
 		}()
 	}
-	var failures error
+	var failures []error
 	for range 1 + len(r.switchboards) {
 		select {
 		case o := <-outcomes:
 			if o.err == nil {
 				return o.conn, nil
 			}
-			failures = errors.Join(failures, o.err)
+			failures = append(failures, o.err)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
-	return nil, failures
+	const mostNamed = 3 // a wide network has dozens of switchboards
+	if more := len(failures) - mostNamed; more > 0 {
+		failures = append(failures[:mostNamed], fmt.Errorf("%d more ways have failed too", more))
+	}
+	return nil, errors.Join(failures...)
 }
 
 func (r remote) dialDirectly(ctx context.Context, config *tls.Config) (net.Conn, error) {
