@@ -204,6 +204,8 @@ func (e *Episode) why() string {
 		return "This is a reminder: it still stands."
 	case ask.Why == cell.Rose:
 		return "It has grown " + where + "."
+	case ask.Why == cell.Opened && ask.Cells[1:].Any() && e.row(rowKey{"", ask.Level}) != nil:
+		return "It asks once more since the upgrade, " + where + "."
 	case ask.Why == cell.Opened && len(e.Asks) > 1 && ask.Level == len(levels)-1:
 		return "A graver rule is met " + where + "."
 	}

@@ -2,6 +2,7 @@ package alarm
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,7 +61,7 @@ func TestAnEarlierReleasesDangerStaysOpenUnderItsIDAndAsksOnceMore(t *testing.T)
 	}
 	for i, asks := range []bool{true, false} {
 		r.flood(100+10*i, 3, api.LevelWarning, "..0...")
-		if a := r.only(t); a.ID != "danger-3-4" || a.Closed != nil || (a.Acknowledged == nil) != asks {
+		if a := r.only(t); a.ID != "danger-3-4" || a.Closed != nil || (a.Acknowledged == nil) != asks || !strings.Contains(a.Why, "upgrade") {
 			t.Errorf("after %d records with cells: %+v", i+1, a)
 		}
 		r.acknowledgeAll(t, 101+10*i)

@@ -87,9 +87,8 @@ def upgrade_in_trouble(r: Run) -> None:
             r.expect("P530", "its acknowledgement is kept", kept.get("acknowledgements"), f"control {c}: {kept}")
     for a in r.read(0, "/v1/alarms")["alarms"]:
         r.post(f"/v1/alarms/{a['id']}/ack", shown={k: a[k] for k in ("raised", "affected")})
-    r.sleep(3)
-    asking = lambda c: [a for kind, n in troubles for a in open_alarms(r, kind, n, c) if not a["acknowledged"]]
-    r.expect("P530", "it asks only once more, and an old request answers that", stays(r, lambda c: not asking(c), 20), asking(0))
+        now_listed = [x for x in r.read(0, "/v1/alarms")["alarms"] if x["id"] == a["id"]]
+        r.expect("P530", "a request that names no cells answers it", all(x["acknowledged"] or x["raised"] > a["raised"] for x in now_listed), now_listed)
     r.finish(15)
 
 

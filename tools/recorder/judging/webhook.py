@@ -101,7 +101,7 @@ def ended_by_a_list(rec: Record, last: Json) -> bool:
 
 def lists(rec: Record) -> None:
     """A list of the open alarms ends none that the API shows as open just afterwards."""
-    shard_of = {n["alarm"]["id"]: n["shard"] for _, n in accepted(rec)}
+    shard_of = {n["alarm"]["id"]: n["shard"] for _, n in accepted(rec) if "shard" in n}  # earlier releases named none
     for at, notice in accepted(rec):
         if list_in(notice):
             rec.must("P144", "a list is a closed event", notice["event"] == "closed" and notice["alarm"]["closed"], notice["id"])
