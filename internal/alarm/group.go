@@ -25,7 +25,8 @@ func byOpening(a, b *Episode) int {
 	if a.Opened != b.Opened {
 		return cmp.Compare(a.Opened, b.Opened)
 	}
-	return cmp.Or(cmp.Compare(a.Subregion, b.Subregion), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.During.From, b.During.From))
+	return cmp.Or(cmp.Compare(a.Subregion, b.Subregion), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.During.From, b.During.From),
+		cmp.Compare(a.Home.Since, b.Home.Since), cmp.Compare(a.Closed, b.Closed)) // one can be handed over at the instant at which it opens
 }
 
 // Incidents partitions some episodes: those that share an id are of one alarm. The oldest incident comes first.
