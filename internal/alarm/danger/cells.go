@@ -51,6 +51,16 @@ func (s Scale) placeOf(x int) int { return 1 + x*s.cells/cells }
 // firstIn returns the first position of a cell along the levee, or the end for the one after the last.
 func (s Scale) firstIn(place int) int { return ((place-1)*cells + s.cells - 1) / s.cells }
 
+// allOpen reports whether the cells that have some positions are.
+func (s Scale) allOpen(steps cell.Steps, first, last int) bool {
+	for place := s.placeOf(first); place <= s.placeOf(last); place++ {
+		if _, open := steps.At(place); !open {
+			return false
+		}
+	}
+	return true
+}
+
 // Opens returns the cells in which a window meets the rule, at their steps. The window must meet it. There is at least one.
 func (r *Rule) Opens(scale Scale, t *Tally, beside Beside) cell.Steps {
 	opens := cell.None(scale.cells)
@@ -114,10 +124,11 @@ func (r *Rule) centres(scale Scale, t *Tally, beside Beside) cell.Steps {
 			openCentre(last+1-r.cells, last)
 		}
 	}
-	if r.across(t, beside, -1) {
+	// In a flood the cells at a border are open already, and the other side need not be counted.
+	if !scale.allOpen(opens, 0, r.cells-1) && r.across(t, beside, -1) {
 		openCentre(0, r.cells-1)
 	}
-	if r.across(t, beside, +1) {
+	if !scale.allOpen(opens, cells-r.cells, cells-1) && r.across(t, beside, +1) {
 		openCentre(cells-r.cells, cells-1)
 	}
 	if r.mayCrowd(t) && !fewCarried(t) {
