@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/google/btree"
-
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
 )
@@ -19,14 +17,13 @@ type Index struct {
 	episodes map[int][]Episode
 	ranked   [ranks][]*Listed
 	named    map[string]*Listed
-	// inTurn has the incidents in the order in which they were listed, and turns counts the changes.
-	inTurn *btree.BTreeG[*Listed]
-	turns  int
+	// turns counts the changes.
+	turns int
 }
 
 // NewIndex returns an empty one.
 func NewIndex() *Index {
-	return &Index{episodes: map[int][]Episode{}, named: map[string]*Listed{}, inTurn: btree.NewG(32, func(a, b *Listed) bool { return a.turn < b.turn })}
+	return &Index{episodes: map[int][]Episode{}, named: map[string]*Listed{}}
 }
 
 // Len returns how many incidents there are.
@@ -135,8 +132,7 @@ func (x *Index) replace(old []*Listed, incidents []Incident) {
 		for _, id := range l.Incident.IDs() {
 			delete(x.named, id)
 		}
-		x.inTurn.Delete(l)
-		l.replaced.Store(int64(x.turns))
+		l.replaced = true
 		from.end = min(from.end, l.end)
 	}
 	var added [ranks][]*Listed
@@ -146,12 +142,11 @@ func (x *Index) replace(old []*Listed, incidents []Incident) {
 		for _, id := range in.IDs() {
 			x.named[id] = l
 		}
-		x.inTurn.ReplaceOrInsert(l)
 		from.end, added[l.rank] = min(from.end, l.end), append(added[l.rank], l)
 	}
 	for rank, list := range x.ranked {
 		kept := len(before(list, from))
-		list = append(list[:kept+len(slices.DeleteFunc(list[kept:], func(l *Listed) bool { return l.ReplacedBy(x.turns) }))], added[rank]...)
+		list = append(list[:kept+len(slices.DeleteFunc(list[kept:], func(l *Listed) bool { return l.replaced }))], added[rank]...)
 		slices.SortFunc(list[kept:], func(a, b *Listed) int { return a.compare(b.place) })
 		x.ranked[rank] = list
 	}
@@ -171,15 +166,4 @@ func (x *Index) Named(id string) Incident {
 func (x *Index) Open() []*Listed {
 	open, _, _ := x.Select(Query{Page: new(api.Page)}) // it has no cursor
 	return open
-}
-
-// Since returns the incidents that are new or have changed since an earlier call gave a turn, or all for 0.
-func (x *Index) Since(turn int) (news []*Listed, now int) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	x.inTurn.AscendGreaterOrEqual(&Listed{turn: turn + 1}, func(l *Listed) bool {
-		news = append(news, l)
-		return true
-	})
-	return news, x.turns
 }

@@ -193,20 +193,20 @@ func TestAlarmsThatAreKeptUpAreThoseOfAFullReplay(t *testing.T) {
 			if got, _ := selected(t, x, Query{}); !reflect.DeepEqual(got, wholeList(events[:n+1], Query{})) {
 				t.Fatalf("the alarms differ after event %d, %+v", n, events[n])
 			}
-			var news []*Listed
-			for news, turn = x.Since(turn); len(news) > 0; news = news[1:] {
-				told[news[0]] = news[0].Incident.Alarm()
+			all, _, _ := x.Select(Query{})
+			for _, l := range all {
+				if _, had := told[l]; had == l.ListedAfter(turn) {
+					t.Fatalf("after event %d, it is %t that %s is news", n, had, l.id)
+				} else if !had {
+					told[l] = l.Incident.Alarm()
+				}
 			}
+			turn = x.Turn()
 		}
 		for l, was := range told {
 			if !reflect.DeepEqual(l.Incident.Alarm(), was) {
 				t.Fatalf("%s has changed under its reader", was.ID)
-			} else if l.ReplacedBy(turn) {
-				delete(told, l)
 			}
-		}
-		if all := wholeList(events, Query{}); len(told) != len(all) {
-			t.Fatalf("%d of %d alarms came as news", len(told), len(all))
 		}
 	})
 }

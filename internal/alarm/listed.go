@@ -9,7 +9,8 @@ import (
 // Listed is an incident in an Index. It never changes: after news, another takes its place.
 type Listed struct {
 	place
-	replaced      atomic.Int64
+	// replaced is under the Index's lock.
+	replaced      bool
 	rank, turn    int
 	began, closed api.Time
 	affected      []int
@@ -40,12 +41,6 @@ func listed(in Incident, turn int) *Listed {
 		l.rank = rankUnseen
 	}
 	return l
-}
-
-// ReplacedBy reports whether the index had dropped it by a turn that Since has given.
-func (l *Listed) ReplacedBy(turn int) bool {
-	at := int(l.replaced.Load())
-	return at != 0 && at <= turn
 }
 
 // Open reports whether the incident still stands.

@@ -100,10 +100,8 @@ func (s *Server) sendStore(c *call, pack func(archive *tar.Writer, dir string) e
 // loggedActions returns those that name the kept answers. It must follow the reading of the office logs.
 func (s *Server) loggedActions() (actions []api.Action) {
 	entries, _ := s.Node.Entries()
-	for _, e := range entries {
-		if e.Action != nil {
-			actions = append(actions, *e.Action)
-		}
+	for _, a := range entries {
+		actions = append(actions, *a)
 	}
 	return actions
 }

@@ -27,9 +27,7 @@ func (s *Server) operatorLog() *oplog.Log {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for entries, _ := s.Node.Entries(); l.read < len(entries); l.read++ {
-		if a := entries[l.read].Action; a != nil {
-			l.actions.Add(s.shard, a)
-		}
+		l.actions.Add(s.shard, entries[l.read])
 	}
 	return l.actions
 }

@@ -5,19 +5,17 @@ import (
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
-	"example.com/levee/internal/shard/office"
 	"example.com/levee/internal/shard/view"
 )
 
-// Entries returns the alarms' events and the actions that the process answers for, and those
-// of the actions that are pending. Until it restarts, a process only appends to them.
-func (n *Node) Entries() (all []office.Entry, pending []api.Action) {
+// Entries returns the actions that the process answers for, and those of them that are pending. Until it restarts, it only appends to them.
+func (n *Node) Entries() (all []*api.Action, pending []api.Action) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.office.Entries()
 }
 
-// Alarms returns those of the process's own shard, as its records stand. Index.Since gives the ones that have changed.
+// Alarms returns those of the process's own shard, as its records stand.
 func (n *Node) Alarms() *alarm.Index {
 	n.alarms.Update(n.changedEpisodes)
 	return n.alarms

@@ -22,8 +22,12 @@ func TestVitalsThatFlapGetFewRecordsAndTheirAlarmStillEnds(t *testing.T) {
 	for second := range 300 {
 		say(second % 2)
 	}
-	if records, _ := b.control(0).Entries(); len(records) > 24 || !open() {
-		t.Errorf("in 5 minutes there are %d records, and whether an alarm is open is %t", len(records), open())
+	records := 0
+	for _, e := range b.control(0).Episodes() {
+		records += len(e.Events)
+	}
+	if records > 24 || !open() {
+		t.Errorf("in 5 minutes there are %d records, and whether an alarm is open is %t", records, open())
 	}
 	say(0)
 	if b.run(10 * time.Minute); open() {

@@ -5,19 +5,11 @@ import (
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/alarm"
 )
 
-// Entry is an alarm's event in a subregion, or an operator's action. It is a stored format, and must not be changed.
-type Entry struct {
-	Subregion int
-	Event     *alarm.Event `cbor:",omitempty"`
-	Action    *api.Action  `cbor:",omitempty"`
-}
-
-// entries has those of the owned subregions and of the revisions, in the order in which they came.
+// entries has the actions of the owned subregions and of the revisions, in the order in which they came.
 type entries struct {
-	all          []Entry
+	all          []*api.Action
 	latestAction api.Time
 	// revised has the actions of so many revisions. Those only ever grow.
 	revised   map[api.Action]bool
@@ -25,11 +17,11 @@ type entries struct {
 }
 
 func (e *entries) addAction(a *api.Action) {
-	e.all, e.latestAction = append(e.all, Entry{Action: a}), max(e.latestAction, a.At)
+	e.all, e.latestAction = append(e.all, a), max(e.latestAction, a.At)
 }
 
-// Entries returns them all, and the actions that are pending. Until the process restarts, it only appends to them.
-func (o *Office) Entries() (all []Entry, pending []api.Action) {
+// Entries returns the operator log's, which must not be changed, and those that are pending. Until the process restarts, it only appends to them.
+func (o *Office) Entries() (all []*api.Action, pending []api.Action) {
 	if e, actions := &o.entries, o.book.State().Actions; len(actions) != e.revisions {
 		for _, a := range actions {
 			if !e.revised[a] {

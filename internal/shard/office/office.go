@@ -99,7 +99,6 @@ func (o *Office) Apply(sub *view.Subregion, in signedlog.Head, r Record) {
 	owned := o.layout.Owned.Contains(sub.Index)
 	if r.Event != nil {
 		if r.Event = sub.Alarms.Add(*r.Event); owned {
-			o.entries.all = append(o.entries.all, Entry{Subregion: sub.Index, Event: r.Event})
 			o.alarmNews[sub.Index] = true
 		}
 	}
