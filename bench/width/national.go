@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log"
 	"math/rand/v2"
 	"net/http"
+	"os/exec"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -55,14 +57,15 @@ func measureNational(ctx context.Context, n *network) {
 				return err
 			})
 		}
-		before, began := usageOf(replicas), time.Now()
 		var running sync.WaitGroup
 		running.Go(func() {
-			time.Sleep(*length * 9 / 10) // while the streams are still open
+			time.Sleep(*length / 10) // so that the streams are open at both ends
+			before, began := usageOf(replicas), time.Now()
+			time.Sleep(*length * 6 / 10)
 			after := usageOf(replicas)
 			seconds := time.Since(began).Seconds()
-			fmt.Printf("%d %s middle shard: %.3f cores, %.0f MB, %.0f KB/s, %d files\n",
-				spell, time.Now().Format(time.TimeOnly), (after.cpu-before.cpu)/seconds, after.memory/1e6, (after.bytes-before.bytes)/1e3/seconds, after.files)
+			fmt.Printf("%d %s middle shard: %.3f cores, %.0f MB, %.0f KB/s, %d connections\n",
+				spell, time.Now().Format(time.TimeOnly), (after.cpu-before.cpu)/seconds, after.memory/1e6, (after.bytes-before.bytes)/1e3/seconds, after.connections)
 		})
 		for name, load := range loads {
 			running.Go(func() { fmt.Printf("%d %-9s%s\n", spell, name, load(timed)) })
@@ -116,20 +119,31 @@ func paced(at []*client.Client, users int, every time.Duration, do func(context.
 	})
 }
 
-// usage adds up what some processes have used so far. bytes are all that they have read and written.
+// usage adds up what some processes have used so far. bytes and connections are those of their TCP sockets that are open.
 type usage struct {
 	cpu, memory, bytes float64
-	files              int
+	connections        int
 }
+
+var socketLine = regexp.MustCompile(`pid=(\d+),.*\n.* bytes_acked:(\d+) bytes_received:(\d+)`)
 
 // usageOf leaves out a process that has ended.
 func usageOf(processes []procfs.Proc) (sum usage) {
+	listed, err := exec.CommandContext(context.Background(), "ss", "-tinpH").Output()
+	if err != nil {
+		log.Fatal("cannot list the sockets: ", err)
+	}
+	sockets := socketLine.FindAllStringSubmatch(string(listed), -1)
 	for _, p := range processes {
-		stat, statErr := p.Stat()
-		io, ioErr := p.IO()
-		files, filesErr := p.FileDescriptorsLen()
-		if errors.Join(statErr, ioErr, filesErr) == nil {
-			sum = usage{sum.cpu + stat.CPUTime(), sum.memory + float64(stat.ResidentMemory()), sum.bytes + float64(io.RChar+io.WChar), sum.files + files}
+		if stat, err := p.Stat(); err == nil {
+			sum.cpu, sum.memory = sum.cpu+stat.CPUTime(), sum.memory+float64(stat.ResidentMemory())
+		}
+		for _, socket := range sockets {
+			if socket[1] == strconv.Itoa(p.PID) {
+				sent, _ := strconv.ParseFloat(socket[2], 64) // they are digits
+				received, _ := strconv.ParseFloat(socket[3], 64)
+				sum.bytes, sum.connections = sum.bytes+sent+received, sum.connections+1
+			}
 		}
 	}
 	return sum
