@@ -392,3 +392,16 @@ func TestEveryRequestEndsWithRepliesThatAreLaterThanItself(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAWatchedShardKeepsItsLinksOnceNobodyAsksIt(t *testing.T) {
+	r := newRig(2)
+	r.core.Watch(r.now, 1)
+	r.ask()
+	r.run(unwantedAfter + 2*watchIdleEvery)
+	if r.processes[0].link != nil || r.processes[1].link != nil || r.processes[2].link == nil || r.processes[3].link == nil {
+		t.Errorf("the states are %+v", r.core.Reach(r.now).States)
+	}
+	if reply, _ := r.ask(); reply.Outcome != Answered {
+		t.Errorf("asked again, the outcome is %d", reply.Outcome)
+	}
+}

@@ -13,6 +13,8 @@ const (
 	// A replica is asked for its pulse every watchIdleEvery, and every watchBusyEvery while its shard is being asked questions.
 	watchIdleEvery = time.Second
 	watchBusyEvery = 50 * time.Millisecond
+	// unwantedAfter is how long a link is kept after the last question on it.
+	unwantedAfter = time.Minute
 	// A replica is silent once it has owed a pulse for so many deadlines, and has sent nothing else.
 	silentAfterDeadlines = 3
 	// One replica is quicker than another if it lags by half as much, and by noticeableLag less.
@@ -44,6 +46,9 @@ type replica struct {
 	watchedAt steady.Time
 	owesPulse bool
 	heardAt   steady.Time
+	// wantedAt is when its shard was last asked. One that is followed keeps its link however long ago that was.
+	wantedAt steady.Time
+	followed bool
 	// delay is about how long its pulses take to come.
 	delay time.Duration
 	// open counts the questions that it has been asked and has yet to answer.
@@ -88,6 +93,7 @@ func (c *Core) replicasOf(now steady.Time, shard int) []*replica {
 			c.replicas[index] = &replica{index: index, shard: shard, servedAt: now}
 		}
 		all[i] = c.replicas[index]
+		all[i].wantedAt = now
 	}
 	return all
 }
@@ -102,7 +108,7 @@ func (c *Core) watch(now steady.Time, r *replica, every time.Duration) {
 
 // lookAfter finds a replica silent, gives up a link that has been so for long, and asks for the next pulse.
 func (c *Core) lookAfter(now steady.Time, r *replica) {
-	if !slices.Contains(c.Replicas(r.shard), r.index) { // the plan no longer has it
+	if !slices.Contains(c.Replicas(r.shard), r.index) || c.isUnwanted(now, r) { // the first, if the plan no longer has it
 		c.hangUp(now, r)
 		c.replicas[r.index] = nil
 		return
@@ -122,6 +128,12 @@ func (c *Core) lookAfter(now steady.Time, r *replica) {
 	} else {
 		c.wakeBy(r.watchedAt.Add(watchIdleEvery))
 	}
+}
+
+// isUnwanted reports whether a replica's shard has not been asked for long. So one wide report does not leave a shard linked to all.
+func (c *Core) isUnwanted(now steady.Time, r *replica) bool {
+	asks := func(l *leg) bool { return l.reply.Shard == r.shard }
+	return !r.followed && now.Sub(r.wantedAt) >= unwantedAfter && !slices.ContainsFunc(c.flights, func(f *flight) bool { return slices.ContainsFunc(f.legs, asks) })
 }
 
 func (c *Core) hangUp(now steady.Time, r *replica) {

@@ -17,7 +17,7 @@ import (
 // are how an operator finds out. By the others a flood reaches the other shards, which give the window or the date.
 var servedOnWrongClock = map[string]bool{
 	"/v1/status": true, consoleStatusPath: true, "/v1/alarms": true, "/v1/actions": true, "/v1/kept": true, "/v1/kept/{id}": true,
-	shardPrefix + "records": true, shardPrefix + "actions": true, shardPrefix + "first-try": true, shardPrefix + "news": true, shardPrefix + "alarm-action": true,
+	shardPrefix + "records": true, shardPrefix + "actions": true, shardPrefix + "logged-kept": true, shardPrefix + "first-try": true, shardPrefix + "news": true, shardPrefix + "alarm-action": true,
 	shardPrefix + join.AnswerKind: true, shardPrefix + join.TrendsKind: true,
 }
 

@@ -1,5 +1,6 @@
-// Package httpapi is a control process's HTTP API. Any control process takes any request: it answers
-// for its own shard, and asks the others through a gateway's core: see fanout.go, and question.go for their side.
+// Package httpapi is the HTTP API of a control process, and of a gateway: see gateway.go. Any of them takes any request. It answers
+// for its own shard, and asks the others through a gateway's core: see fanout.go, and question.go for their side. What is
+// another's business it passes on: see pass_on.go.
 //
 // Invariants:
 //   - All parts of an answer have one window and one watermark, which the process that took the request
@@ -24,7 +25,7 @@
 //
 // # What a list may lack
 //
-// A list asks the shards that it names, and those beside them: see near.go. It names what it may lack of those in
+// A list asks the shards that it names: see records.go. It names what it may lack of those in
 // unreachable. That includes subregions whose alarms and actions the process has
 // not compared with their holders, or with every replica, since the request arrived. So a subregion is named while a
 // replica and one of its holders, or two replicas, are out of reach. It is also named while one of its holders is
@@ -67,6 +68,6 @@
 // # Alarms in a partition
 //
 // Control replicas share alarms directly and through storage. If a partition cuts both ways, an alarm that one raises
-// shows at the other only after the heal. Another shard's process shows it once it has asked that replica, and from
-// then on whichever it asks.
+// shows at the other only after the heal. Another shard's process shows it only when that replica is the one
+// that answers.
 package httpapi

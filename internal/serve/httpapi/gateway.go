@@ -84,9 +84,14 @@ func (s *Server) dispatchAtGateway(r route, c *call) (err error) {
 	switch {
 	case aboutAnyServer[r.path]:
 		return s.serveAside(r, c)
+	case r.path == "/v1/kept":
+		return s.keptListAtGateway(c)
 	case c.isGathered():
-		if c.date, err = s.checkedNow(); err != nil {
+		// While every shard is still catching up, one may have a flood to show.
+		if c.date, err = s.checkedNow(); err != nil && (!servedInSlowStart[r.path] || s.view.clockAhead.Load() != 0) {
 			return err
+		} else if err != nil {
+			c.markDoubtful(api.CutOff)
 		}
 		if !r.labelled() && s.listLacksShard(c, r) {
 			c.markDoubtful(api.Severed)

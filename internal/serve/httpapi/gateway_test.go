@@ -323,3 +323,26 @@ func TestADeadGatewayHasAnAlarmUntilItIsBack(t *testing.T) {
 	w.gateways[1].killed.Store(false)
 	w.eventually("that has closed", func() bool { return !alarmed() })
 }
+
+func TestAGatewayFindsAKeptAnswerWithoutAShardAskingEveryOther(t *testing.T) {
+	t.Parallel()
+	w := newNation(t, 9)
+	c := w.viaGateway(0, operatorToken)
+	var ids []string
+	for _, distance := range []int{0, 3} {
+		note := api.PlacedNote{Note: api.Note{Comment: "evacuate"}, Subregions: strconv.Itoa(w.middleOf(distance)), Keep: "pressure > 80"}
+		ids = append(ids, must(c.Note(t.Context(), note)).Kept)
+	}
+	w.eventually("both are whole", func() bool {
+		all := must(c.Kept(t.Context(), ids...))
+		return len(all) == 2 && all[0].ID == ids[0] && all[0].State.HasEntries() && all[1].State.HasEntries()
+	})
+	must(c.KeptAnswer(t.Context(), ids[1]))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for call := range w.calls {
+		if strings.HasPrefix(call, "-") && strings.Contains(call, "kept") {
+			t.Errorf("a shard that holds neither has had the call %q", call)
+		}
+	}
+}

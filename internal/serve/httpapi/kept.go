@@ -28,19 +28,28 @@ func (s *Server) keptWith(c *call, actions []api.Action) map[string]api.Kept {
 	return byID
 }
 
-func (s *Server) keptList(c *call) error {
+// keptIDs reads the one parameter of /v1/kept.
+func (c *call) keptIDs() ([]string, error) {
 	params, err := c.only("ids")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	ids := strings.Split(params.Get("ids"), ",")
 	if len(ids) > api.MaxKeptIDs {
-		return problem(http.StatusBadRequest, "ids has %d: give %d at most", len(ids), api.MaxKeptIDs)
+		return nil, problem(http.StatusBadRequest, "ids has %d: give %d at most", len(ids), api.MaxKeptIDs)
 	}
 	for _, id := range ids {
 		if _, err := kept.TimeOf(id); err != nil {
-			return problem(http.StatusBadRequest, "ids: %v", err)
+			return nil, problem(http.StatusBadRequest, "ids: %v", err)
 		}
+	}
+	return ids, nil
+}
+
+func (s *Server) keptList(c *call) error {
+	ids, err := c.keptIDs()
+	if err != nil {
+		return err
 	}
 	all, sure := s.describeKept(c, ids)
 	if !sure {

@@ -85,7 +85,7 @@ func (s *Server) subregionsNamedBy(params url.Values) ([]int, error) {
 	return s.subregions(nil)
 }
 
-// shardFor returns the shard of the alarm, sensor or first subregion that a request names. If it names none, any will do.
+// shardFor returns the shard of the alarm, sensor, kept answer or first subregion that a request names. If it names none, any will do.
 func (s *Server) shardFor(c *call, body []byte) int {
 	params := c.URL.Query()
 	var placed api.PlacedNote
@@ -96,6 +96,10 @@ func (s *Server) shardFor(c *call, body []byte) int {
 		if id, err := s.sensor(cmp.Or(c.PathValue("id"), params.Get("sensor"))); err == nil {
 			home, _ := s.Plan.Home(id)
 			return s.Plan.ShardOf(home)
+		}
+	case path == "/v1/kept/{id}":
+		if found := s.findKept(c, []string{c.PathValue("id")}); len(found) > 0 {
+			return found[c.PathValue("id")].shard
 		}
 	case path == "/v1/notes" && json.Unmarshal(body, &placed) == nil && placed.Subregions != "":
 		params = url.Values{"subregions": {placed.Subregions}}

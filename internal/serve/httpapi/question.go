@@ -32,6 +32,7 @@ func questions() map[string]question {
 		shardActions.name:      shardActions.answer,
 		shardFirstTry.name:     shardFirstTry.answer,
 		shardPolledSurvey.name: shardPolledSurvey.answer,
+		shardKept.name:         shardKept.answer,
 		shardSurvey.name:       shardSurvey.answer,
 		shardSensors.name:      shardSensors.answer,
 		shardMaintenance.name:  shardMaintenance.answer,
