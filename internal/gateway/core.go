@@ -55,7 +55,7 @@ func New(o Options) *Core {
 	return &Core{Options: o, attempts: map[uint64]*attempt{}, lanes: lanes{byShape: map[string]*lane{}}, due: steady.Never}
 }
 
-// Watch has the core keep links to a shard's replicas, and follow their pulses. Asking the shard something does so for a minute.
+// Watch has the core keep links to a shard's replicas, and follow their pulses. Asking the shard something does so for two minutes.
 func (c *Core) Watch(now steady.Time, shard int) {
 	for _, r := range c.replicasOf(now, shard) {
 		r.followed = true

@@ -14,7 +14,7 @@ const (
 	watchIdleEvery = time.Second
 	watchBusyEvery = 50 * time.Millisecond
 	// unwantedAfter is how long a link is kept after the last question on it.
-	unwantedAfter = time.Minute
+	unwantedAfter = 2 * time.Minute
 	// A replica is silent once it has owed a pulse for so many deadlines, and has sent nothing else.
 	silentAfterDeadlines = 3
 	// One replica is quicker than another if it lags by half as much, and by noticeableLag less.

@@ -53,6 +53,15 @@ func (w *controlStates) all() []api.Control {
 	return slices.Clone(w.states)
 }
 
+func (w *controlStates) of(indexes []int) (some []api.Control) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, index := range indexes {
+		some = append(some, w.states[index])
+	}
+	return some
+}
+
 func (w *controlStates) isUp(index int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -154,29 +163,29 @@ func (w *controlStates) watches(index int) bool {
 
 // controlStates returns the state of this control process, and of those that it always watches.
 func (s *Server) controlStates() []api.Control {
-	states := s.peers.states.all()
-	if s.isGateway() {
-		return s.described(states)
-	}
-	states[s.Index] = api.Control{Control: s.Index, State: api.ControlUp, Troubles: s.ownVitals().Troubles}
-	if p := asProblem(s.unready()); p != nil {
-		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, p.Detail
-	} else if severed := s.severed(); len(severed) > 0 && s.fan.Reach().TwinGivesMore(s.Index, s.shard, api.Span(0, s.Plan.Shards()-1), false) { // the last that runs is up
-		states[s.Index].State, states[s.Index].Reason = api.ControlNotReady, fmt.Sprintf("control %d cannot reach shard %d", s.Index, severed[0])
-	}
+	states := s.peers.states.of(s.peers.alwaysWatched)
 	for i := range states {
-		if refusal := s.Node.OtherRelease(message.ControlAddr(i)); refusal != "" {
-			states[i].State, states[i].Reason = api.ControlIsDown, refusal
+		c := &states[i]
+		if c.Control == s.Index {
+			*c = s.ownState()
+		}
+		c.Shard, c.URL = s.Plan.Serves(c.Control), s.peers.addressOf(c.Control)
+		if s.isGateway() {
+			continue
+		}
+		if refusal := s.Node.OtherRelease(message.ControlAddr(c.Control)); refusal != "" {
+			c.State, c.Reason = api.ControlIsDown, refusal
 		}
 	}
-	return s.described(states)
+	return states
 }
 
-// described keeps the states of the processes that this one always watches, and adds their shards and addresses.
-func (s *Server) described(states []api.Control) []api.Control {
-	states = slices.DeleteFunc(states, func(c api.Control) bool { return !s.Plan.HasControl(c.Control) || !s.peers.alwaysWatches(c.Control) })
-	for i := range states {
-		states[i].Shard, states[i].URL = s.Plan.Serves(states[i].Control), s.peers.addressOf(states[i].Control)
+func (s *Server) ownState() api.Control {
+	own := api.Control{Control: s.Index, State: api.ControlUp, Troubles: s.ownVitals().Troubles}
+	if p := asProblem(s.unready()); p != nil {
+		own.State, own.Reason = api.ControlNotReady, p.Detail
+	} else if severed := s.severed(); len(severed) > 0 && s.fan.Reach().TwinGivesMore(s.Index, s.shard, api.Span(0, s.Plan.Shards()-1), false) { // the last that runs is up
+		own.State, own.Reason = api.ControlNotReady, fmt.Sprintf("control %d cannot reach shard %d", s.Index, severed[0])
 	}
-	return states
+	return own
 }

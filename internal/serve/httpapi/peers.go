@@ -25,6 +25,8 @@ type peers struct {
 	plan *roster.Plan
 	// index and shard are this process's. site is the rank of the replicas that it prefers, since they stand where it does.
 	index, shard, site int
+	// alwaysWatched has the processes of this shard and those beside it, and the partners, in order. A gateway has them all.
+	alwaysWatched []int
 	// patience is how long a shard's replicas together may take over a small
 	// request: enough for one to hang and the next to wait out a storage node.
 	patience time.Duration
@@ -63,6 +65,11 @@ func newPeers(o *Options, shard int) *peers {
 		p.site, p.files = gatewayIndex(o.Index)%o.Plan.Replicas, transport.SocketShare(o.Plan.Controls()/2) // its links have one socket each
 	} else {
 		p.site, p.files = o.Plan.Rank(o.Index)%o.Plan.Replicas, transport.SocketShare(o.Plan.Followed(o.Index).Len())
+	}
+	for index := range o.Plan.Controls() {
+		if o.Plan.HasControl(index) && (shard == noShard || p.isBeside(o.Plan.Serves(index)) || o.Plan.ConfirmTogether(p.index, index)) {
+			p.alwaysWatched = append(p.alwaysWatched, index)
+		}
 	}
 	return p
 }
@@ -147,11 +154,6 @@ const allBeside = 3
 func (p *peers) isBeside(shard int) bool {
 	apart := max(shard-p.shard, p.shard-shard)
 	return apart <= 1 || apart == p.plan.Shards()-1
-}
-
-// alwaysWatches reports whether a process is of the shards beside this one, or a partner. A gateway watches them all.
-func (p *peers) alwaysWatches(index int) bool {
-	return p.shard == noShard || p.isBeside(p.plan.Serves(index)) || p.plan.ConfirmTogether(p.index, index)
 }
 
 // addressOf returns a process's URL, or "" if that is not known.

@@ -17,7 +17,7 @@ type sharedLists struct {
 	alarms, polledAlarms   listLanes[[]alarmsPage]
 	actions                listLanes[[]actionsPage]
 	surveys, polledSurveys listLanes[survey]
-	polledNodes            polledNodes
+	lastSurvey             lastSurvey
 	// mostWait, which tests set, stands for a round's longest wait.
 	mostWait time.Duration
 }

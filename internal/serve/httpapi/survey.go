@@ -45,36 +45,37 @@ var (
 // pollsShare is for how long one look at a shard's nodes, which takes its lock, serves all polls.
 const pollsShare = 500 * time.Millisecond
 
-// polledNodes is the last such look.
-type polledNodes struct {
-	mu    sync.Mutex
-	at    time.Time
-	nodes []api.Node
+// lastSurvey is the last such look.
+type lastSurvey struct {
+	mu sync.Mutex
+	at time.Time
+	survey
 }
 
-// ownNodes returns the shard's. The caller must not change them.
-func (s *Server) ownNodes(polled bool) []api.Node {
-	last := &s.lists.polledNodes
+// ownSurvey returns that of the whole shard.
+func (s *Server) ownSurvey(polled bool) survey {
+	last := &s.lists.lastSurvey
 	last.mu.Lock()
 	defer last.mu.Unlock()
 	if !polled || time.Since(last.at) >= pollsShare {
-		last.at, last.nodes = time.Now(), s.Node.Nodes(s.Now())
-		for i := range last.nodes {
-			last.nodes[i].Vitals = s.storageVitals(last.nodes[i].Subregion)
+		last.at, last.Nodes = time.Now(), s.Node.Nodes(s.Now())
+		for i := range last.Nodes {
+			last.Nodes[i].Vitals = s.storageVitals(last.Nodes[i].Subregion)
 		}
+		last.Controls = slices.DeleteFunc(s.controlStates(), func(c api.Control) bool { return c.Shard != s.shard })
 	}
-	return last.nodes
+	return last.survey
 }
 
 func surveyShard(s *Server, _ *call, q surveyQuery) (survey, error) {
 	var nodes []api.Node
-	for _, n := range s.ownNodes(q.Polled) {
+	whole := s.ownSurvey(q.Polled)
+	for _, n := range whole.Nodes {
 		if _, asked := slices.BinarySearch(q.Subregions, n.Subregion); asked && (!q.Brief || n.NeedsAttention(s.Plan.Subregions())) {
 			nodes = append(nodes, n)
 		}
 	}
-	controls := slices.DeleteFunc(s.controlStates(), func(c api.Control) bool { return c.Shard != s.shard })
-	return survey{Nodes: nodes, Controls: controls}, s.owns(q.Subregions...)
+	return survey{Nodes: nodes, Controls: whole.Controls}, s.owns(q.Subregions...)
 }
 
 // surveyOf shares one round of the shards among the requests that wait together.

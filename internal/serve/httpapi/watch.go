@@ -95,7 +95,7 @@ func (s *Server) controlsToWatch() []int {
 	}
 	return s.peers.othersThat(func(index int) bool {
 		shard := s.Plan.Serves(index)
-		return s.peers.alwaysWatches(index) || (shard-s.shard+shards)%shards <= furthest ||
+		return slices.Contains(s.peers.alwaysWatched, index) || (shard-s.shard+shards)%shards <= furthest ||
 			len(alarmed) > 0 && slices.Contains(alarmed, message.ControlAddr(index).String())
 	})
 }
