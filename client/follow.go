@@ -37,6 +37,9 @@ const (
 	unlabelledStay = 5 * time.Second
 	// degradedStay is how long to stay with a degraded server after trying another.
 	degradedStay = 5 * time.Second
+	// No row comes while a stream moves, and a flooded nation's first answer takes many seconds. So it leaves a degraded server
+	// only once that has been so for degradedPerMove times as long as its first answer took.
+	degradedPerMove = 10
 )
 
 var (
@@ -88,7 +91,8 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 	opening := time.AfterFunc(api.FirstAnswerPatience, func() { cancel(errTooLarge) })
 	defer opening.Stop()
 	lines := bufio.NewReaderSize(watchedReader{body, quiet, patience}, 16<<10)
-	lag := lateness{began: time.Now()}
+	responded := time.Now()
+	lag := lateness{began: responded}
 	f.heldUp = 0
 	if due := asked.Load().Add(firstWait + 2*trip); due.Before(lag.began) {
 		lag.began = due
@@ -97,6 +101,7 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 	comparing, held := f.comparing(), []api.Event(nil)
 	// It goes on reading a degraded server until there is another to try.
 	var degraded *api.Labeling
+	var moveTakes time.Duration
 	stayOn := func() {}
 	defer func() {
 		if stayOn(); errors.Is(context.Cause(ctx), errDegraded) {
@@ -120,6 +125,8 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 			return fmt.Errorf("the stream broke: %w", err)
 		}
 		if opening.Stop() {
+			moveTakes = time.Since(responded)
+			overdue.allow(moveTakes)
 			unlabelled.Reset(giveUpAfter + 2*time.Since(lag.began)) // a slow first answer leaves more to catch up on
 		}
 		if e.Answer != nil && f.id == "" && f.broken {
@@ -165,16 +172,21 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 		case degraded == nil || degraded.Doubts != e.Label.Doubts:
 			stayOn()
 			degraded = &api.Labeling{Doubts: e.Label.Doubts}
-			stayOn = f.scout(ctx, s, degraded.Doubts.KeepShard(), func() { cancel(errDegraded) })
+			stayOn = f.scout(ctx, s, degraded.Doubts.KeepShard(), degradedPerMove*max(0, moveTakes-firstWait), func() { cancel(errDegraded) })
 		}
 	}
 }
 
-// scout calls leave once a degraded server may be left, unless it is stopped first.
-func (f *follower) scout(ctx context.Context, degraded *server, keepShard bool, leave func()) (stop func()) {
+// scout calls leave once a degraded server may be left and a pause is over, unless it is stopped first.
+func (f *follower) scout(ctx context.Context, degraded *server, keepShard bool, pause time.Duration, leave func()) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	again := time.Since(f.leftDegraded) < 2*degradedStay
 	go func() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
 		if f.awaitOther(ctx, degraded, keepShard, again) {
 			leave()
 		}

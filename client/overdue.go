@@ -19,12 +19,17 @@ type overdue struct {
 	// from is when the stream may first leave, and labels counts those that its caller has taken.
 	from   time.Time
 	labels atomic.Int64
+	// extra is how much later than usual a label may be.
+	extra time.Duration
 	// reading is set while the stream waits for the server, and not for its caller.
 	reading atomic.Bool
 }
 
 func (f *follower) watchOverdue(ctx context.Context, s *server, leave func()) *overdue {
 	o := &overdue{client: f.client, from: f.leftUnlabelled.Add(longestQuiet)}
+	if s.shard == noShard { // it waits for a shard that has just hung, as every other gateway would
+		o.extra = streamQuiet
+	}
 	o.timer = time.AfterFunc(math.MaxInt64, func() {
 		for labels := o.labels.Load(); ctx.Err() == nil && o.labels.Load() == labels; {
 			others := slices.DeleteFunc(f.client.forReading(f.subregions), func(other *server) bool { return other == s || other.shard != s.shard })
@@ -45,8 +50,11 @@ func (f *follower) watchOverdue(ctx context.Context, s *server, leave func()) *o
 	return o
 }
 
+// allow has the stream wait for a label for as long as it would take to move, beyond the usual first answer.
+func (o *overdue) allow(moveTakes time.Duration) { o.extra += max(0, moveTakes-firstWait) }
+
 // labelled allows the next label a round trip more, since it may have to wait for a storage node that has just died.
 func (o *overdue) labelled() {
 	o.labels.Add(1)
-	o.timer.Reset(max(streamQuiet+o.client.RoundTrip(), time.Until(o.from)))
+	o.timer.Reset(max(streamQuiet+o.extra+o.client.RoundTrip(), time.Until(o.from)))
 }

@@ -15,7 +15,7 @@ Hubs, bulletins and tallies made that cheaper, but a hub that was late sent ever
 | `httpapi` split into a front and a shard's half | The aim. Eight people were changing that package at once, so it was left |
 | `httpapi.Server` with no node | Chosen. A gateway served real requests within the hour. The price is some twenty tests of `isGateway`, and a nil node that a shared handler must not touch. `TestAGatewayAnswersEveryRouteAsAControlProcessDoes` calls every route for that |
 
-A gateway gathers only the reads that screens repeat. Proofs, exports, reports and kept answers are rare and signed, so it passes them to a control process, which links to the shards that it needs for that long.
+A gateway gathers only the reads that screens repeat. Proofs, exports, reports and kept answers are rare and signed, so it passes them to a control process, which links to the shards that it needs, and drops those links two minutes later.
 
 The sketch had a gateway pass a narrow read on to its shard too. Then it needs a second way to choose a replica, to hedge, and to give `unavailable` parts in time when both hang. The fan-out has all that, and copies rows without decoding them, so every read goes that way.
 
@@ -40,6 +40,13 @@ Gateways do repair: one that sees another digest in a pulse exchanges revisions 
 
 **Polls are cheaper than lists.** A list waits for a word from the twin, so that it has all that was confirmed. On real machines that, the look at every node under the lock, and decoding alarms took a fifth of each control process.
 The short forms wait for no twin, share one look for half a second, and are sent only the open alarms that have changed since the asker last had them all.
+
+## Wide streams
+
+A gateway runs a stream as a control process always did for other shards: a round of the fan-out for each label, and a stream from each shard for the rows. The sketch's `Follow` was not needed.
+
+What had to change was the client. It left a server as soon as a label was late or degraded, and in a nation some shard often causes that at every gateway alike. No row comes during a move, and a flood's first answer takes seconds.
+In a starved run six streams broke 17 times in four minutes. A stream now waits for a label for as long as its first answer took, and bears a degraded one for ten times that.
 
 ## A gateway's tokens and clock
 
