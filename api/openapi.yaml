@@ -1801,6 +1801,7 @@ components:
         subregions: {type: integer, description: Includes those that have yet to begin.}
         spares: {type: integer, description: Of each subregion.}
         replicas: {type: integer, description: Of each shard.}
+        breaks: {allOf: [{$ref: "#/components/schemas/Numbers"}], description: The first subregion of each levee but the first.}
         growth: {type: array, items: {$ref: "#/components/schemas/Growth"}}
     Growth:
       description: Subregions or spares that were added, when they begin, and the ids that were given out.

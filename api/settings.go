@@ -20,6 +20,8 @@ type Settings struct {
 	Subregions int `json:"subregions"`
 	Spares     int `json:"spares"`
 	Replicas   int `json:"replicas"`
+	// Breaks has the first subregion of each levee but the first. Nothing crosses from one levee to the next.
+	Breaks []int `json:"breaks"`
 	// Growth is oldest first.
 	Growth []Growth `json:"growth"`
 }

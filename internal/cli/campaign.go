@@ -24,7 +24,7 @@ minutes of it. It passes if no promise is broken and the network recovers in
 full once the faults stop. A few seeds begin with an outage of up to five hours.
 One in 50 is an overload: a flood on little CPU, which must be well again 30 s
 after its one fault. One in 25 is a takeover: a shard with a standby loses its
-replicas, or only seems to.
+replicas, or only seems to. One in seven has several levees.
 The command exits with status 1 if a seed fails.
 
 Given files that --show or --shrink printed, it runs those in place of seeds.`,
@@ -39,8 +39,9 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 	cmd.Flags().IntVar(&options.StopAfter, "stop-after", 0, "stop once `N` seeds have failed")
 	cmd.Flags().DurationVar(&options.Outage, "outage", 0, "begin every seed with an outage of so long, such as 12h or 3d")
 	cmd.Flags().BoolVar(&options.Overload, "overload", false, "make every seed a flood on little CPU, with one fault")
+	cmd.Flags().BoolVar(&options.Breaks, "breaks", false, "give every seed several levees")
 	cmd.Flags().BoolVar(&options.Takeover, "takeover", false, "give every seed standbys, and take a shard's replicas away")
-	cmd.MarkFlagsMutuallyExclusive("overload", "outage", "takeover")
+	cmd.MarkFlagsMutuallyExclusive("overload", "outage", "takeover", "breaks")
 	cmd.Flags().BoolVar(&show, "show", false, "print the seed's scenario and run nothing")
 	cmd.Flags().BoolVar(&shrink, "shrink", false, "print the seed's scenario without the faults and attackers that its failure does not need")
 	for _, single := range []string{"show", "shrink"} {
@@ -98,6 +99,9 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 		replay := fmt.Sprintf("levee campaign --seed %d --seeds 1", report.Failed[0].Seed)
 		if options.Takeover {
 			replay += " --takeover"
+		}
+		if options.Breaks {
+			replay += " --breaks"
 		}
 		if options.Overload {
 			replay += " --overload"

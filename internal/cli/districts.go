@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -155,7 +154,7 @@ func withoutDistricts(plan *roster.Plan, names []string) (api.Districts, error) 
 // A district keeps the spelling that it has, since a slip of case must not end it.
 func newRedrawing(r *deploy.Root, districts api.Districts, now roster.Time) (*roster.Redrawing, error) {
 	if r.OnTrial() {
-		return nil, errors.New("the last release knows no districts, and the network can still go back to it: finish 'levee upgrade' first")
+		return nil, errOnTrial("districts")
 	}
 	for i, d := range districts {
 		if known, err := r.Plan.Districts.Named(d.Name); err == nil {

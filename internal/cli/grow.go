@@ -29,7 +29,7 @@ func growCommand() *cobra.Command {
 		Use:   "grow",
 		Short: "Add subregions, spares, replicas, standbys or gateways while the network runs",
 		Long: `Grow raises a number to N, and can lower that of the replicas too. It needs the
-directory that has operator.json. Subregions are added at the end of the levee, with
+directory that has operator.json. Subregions are added at the end of the last levee, with
 their storage nodes and sensors, and begin a minute or two later. No past answer changes.
 A network that reaches four shards gets standbys and gateways by itself.
 
@@ -49,6 +49,7 @@ give it again, 1 error, 2 usage.`,
 	flags.IntVar(&sensors, "sensors", 0, "start `N` sensors in each added subregion (default: the scenario's layout.sensors)")
 	flags.BoolVar(&standby, "standby", false, "give each shard a standby, which it then keeps")
 	flags.IntVar(&gateways, "gateways", 0, "have at least `N` gateways")
+	flags.BoolVar(&wanted.NewLevee, "new-levee", false, "make the added subregions a levee of their own, with a break before them")
 	cmd.MarkFlagsOneRequired("subregions", "spares", "replicas", "standby", "gateways")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		for name, n := range map[string]int{"subregions": wanted.Subregions, "spares": wanted.Spares, "replicas": wanted.Replicas, "sensors": sensors, "gateways": gateways} {
@@ -59,7 +60,13 @@ give it again, 1 error, 2 usage.`,
 		if flags.Changed("sensors") && !flags.Changed("subregions") {
 			return usagef("--sensors is for the subregions that --subregions adds; to add sensors to the others, use --spares")
 		}
+		if wanted.NewLevee && !flags.Changed("subregions") {
+			return usagef("--new-levee is for the subregions that --subregions adds")
+		}
 		return amend(cmd, dir, &deploy.PlanChange{OnlyReserves: cmp.Or(wanted.Subregions, wanted.Spares, wanted.Replicas) == 0, Draft: func(r *deploy.Root, now roster.Time) (a roster.Amendment, _ *api.Action, _ error) {
+			if wanted.NewLevee && r.OnTrial() {
+				return a, nil, errOnTrial("breaks")
+			}
 			sc, err := cluster.ReadScenario(r.Directory)
 			if err != nil {
 				return a, nil, err
@@ -90,6 +97,11 @@ give it again, 1 error, 2 usage.`,
 		}})
 	}
 	return cmd
+}
+
+// errOnTrial refuses what the last release would misread.
+func errOnTrial(what string) error {
+	return fmt.Errorf("the last release knows no %s, and the network can still go back to it: finish 'levee upgrade' first", what)
 }
 
 // amend carries out a change of the plan that has its Draft, and prints the settings.
@@ -137,6 +149,9 @@ func amendmentAction(note *api.Note, verb string, before, after *roster.Plan) (*
 	}
 	if stretchesText(before.Stretches) != stretchesText(after.Stretches) || !reflect.DeepEqual(before.Lines, after.Lines) {
 		changes = append(changes, fmt.Sprintf("stretches (%d)", len(after.Stretches)))
+	}
+	if len(after.Breaks) > len(before.Breaks) {
+		changes = append(changes, fmt.Sprint("a break before subregion ", before.Subregions()))
 	}
 	const mostNamed = 5
 	if names := redrawnNames(before, after); len(names) > mostNamed {

@@ -57,6 +57,9 @@ func showSettings(asJSON *bool) clientRun {
 			t.row("districts' webhooks", strings.Join(s.DistrictWebhooks, ", "))
 		}
 		t.row("subregions", s.Subregions)
+		if len(s.Breaks) > 0 {
+			t.row("breaks", "before "+api.Subregions(s.Breaks).Named(nil))
+		}
 		t.row("spares", s.Spares)
 		t.row("replicas", s.Replicas)
 		for _, g := range s.Growth {
@@ -168,6 +171,8 @@ func readSetting(a *roster.Amendment, r *deploy.Root, pair string, now roster.Ti
 		err = readWebhook(a, r, roster.DistrictID{}, value)
 	case "subregions", "layout.subregions", "spares", "layout.spares", "replicas", "deployment.replicas":
 		err = errors.New("change that with 'levee grow'")
+	case "breaks", "layout.breaks":
+		err = errors.New("a break is fixed when the subregions beside it are made: 'levee grow --new-levee' adds a levee")
 	case "danger":
 		err = errors.New("change that with 'levee rules apply'")
 	default:

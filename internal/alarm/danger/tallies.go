@@ -114,7 +114,12 @@ func (t *Tallies) Met(s int, r *Rule, end roster.Time) bool {
 	return r.MetBy(own, t.Beside(s, r, end)) || r.MayRise(own.readings, end)
 }
 
-// Beside returns the tallies of a subregion's neighbours, for a rule's window that ends at some time.
+// Beside returns the tallies of a subregion's neighbours on its levee, for a rule's window that ends at some time.
 func (t *Tallies) Beside(s int, r *Rule, end roster.Time) Beside {
-	return func(side int) *Tally { return t.Tally(s+side, r, end) }
+	return func(side int) *Tally {
+		if !t.plan.Joined(s, s+side) {
+			return new(Tally)
+		}
+		return t.Tally(s+side, r, end)
+	}
 }

@@ -75,6 +75,9 @@ func (j *dangerJudge) where(l evaluation, r *danger.Rule) evaluation {
 		return l
 	}
 	window := func(side int) []danger.Reading {
+		if !j.plan.Joined(l.subregion, l.subregion+side) {
+			return nil
+		}
 		return l.seen.Window(l.subregion+side, r.Measures, l.other.Add(-r.Window()), l.other)
 	}
 	latest := j.ledger.WithoutBeyond(window(0), l.other.Add(j.plan.Period))
@@ -205,7 +208,7 @@ func (j *dangerJudge) mayCross(l evaluation, r *danger.Rule, where api.KMRange, 
 	return r.Within > 0 && slices.ContainsFunc([]int{-1, +1}, func(side int) bool {
 		s := l.subregion
 		border := float64(s+max(0, side)) * j.plan.Length / 1000
-		if !j.ledger.Covers(s+side) || where != (api.KMRange{}) && max(where.From-border, border-where.To) > r.Within/1000 {
+		if !j.plan.Joined(s, s+side) || !j.ledger.Covers(s+side) || where != (api.KMRange{}) && max(where.From-border, border-where.To) > r.Within/1000 {
 			return false
 		}
 		other := danger.Side{Readings: l.seen.read(s+side, r, r.Window(), end), Silent: j.ledger.SilentBeside(s, s+side, r.Measures, end.Add(-r.Window()), end)}

@@ -115,8 +115,8 @@ func (w *Watcher) passages(now roster.Time, s int) *passages {
 	all, watermark := &passages{besideClear: true, alive: map[roster.SensorID]bool{}}, w.plan.WatermarkAt(now)
 	// Between two storage nodes, a break in the chain of sensors leaves each side a path. Beyond the
 	// outermost node it cuts off all the rest, so there the path is known only as far as reports come from.
-	all.west, _ = w.plan.StorageAt(0)
-	all.east, _ = w.plan.StorageAt(w.plan.Subregions() - 1)
+	all.west, _ = w.plan.StorageAt(w.plan.Levee(s).First)
+	all.east, _ = w.plan.StorageAt(w.plan.Levee(s).Last)
 	var heard []danger.Reading
 	for other := range w.plan.Widen(roster.Span{First: s, Last: s}, 1).All {
 		if !w.ledger.Covers(other) {

@@ -37,7 +37,7 @@ func (j *judge) carried(p *part) {
 func (h *history) wayOut(from, direction int, during interval) bool {
 	lately := interval{during.from - recovery, during.to}
 	begun := max(h.existing(during.from), h.addedWith(from).Last+1) // by the first reading
-	for s := from; s >= 0 && s < begun && (s-from)*direction <= carriedSurely; s += direction {
+	for s := from; h.levee(from).Contains(s) && s < begun && (s-from)*direction <= carriedSurely; s += direction {
 		here, sound := &h.subregions[s], true
 		for _, f := range here.faults {
 			if f.overlaps(lately) && (f.deafens || !slices.Contains(here.node, f)) {

@@ -264,7 +264,7 @@ func (h *history) beyondOnBorder(s int, r *api.Rule, during interval) (most int)
 		}), (*reading).honest)
 	}
 	for next, border := range map[int]int{s - 1: s, s + 1: s + 1} {
-		if next >= 0 && next < len(h.subregions) {
+		if h.levee(s).Contains(next) {
 			own := near(s, border)
 			most = max(most, own+min(own, near(next, border)))
 		}

@@ -146,9 +146,10 @@ func (h *history) disturb(f *fault) {
 	h.markStale(f.subregion)
 }
 
-// near returns the histories of the subregions within a given distance of s.
+// near returns the histories of the subregions around s. A fault beyond a break excuses nothing.
 func (h *history) near(s, within int) []subregionHistory {
-	return h.subregions[max(0, s-within):min(len(h.subregions), s+within+1)]
+	around := h.around(s, within)
+	return h.subregions[around.First : around.Last+1]
 }
 
 func (h *history) markStale(s int) {

@@ -51,6 +51,8 @@ type Network struct {
 	Flooding *Flooding
 	// Added has the runs of subregions that were added while the network ran, in order.
 	Added []Addition
+	// Breaks has the first subregion of each levee but the first.
+	Breaks []int
 	// Owes, if set, tells whether a sensor that was added is no spare.
 	Owes func(sensor int) bool
 
@@ -78,6 +80,25 @@ func (h *history) measuredBy(s int, at api.Time) bool {
 	return slices.ContainsFunc(h.subregions[s].series[:], func(all series) bool { return all.after(at) > 0 })
 }
 
+// levee returns the subregions that no break parts from s.
+func (h *history) levee(s int) roster.Span {
+	levee := roster.Span{Last: len(h.subregions) - 1}
+	for _, first := range h.options.Breaks {
+		if first <= s {
+			levee.First = first
+		} else {
+			levee.Last = min(levee.Last, first-1)
+		}
+	}
+	return levee
+}
+
+// around returns the subregions of its own levee that are within a given distance of s.
+func (h *history) around(s, within int) roster.Span {
+	levee := h.levee(s)
+	return roster.Span{First: max(levee.First, s-within), Last: min(levee.Last, s+within)}
+}
+
 // addedWith returns the subregions that began together with s.
 func (h *history) addedWith(s int) roster.Span {
 	for _, a := range h.options.Added {
@@ -93,7 +114,7 @@ func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 	n := Network{
 		Carries: carries(plan), Flooding: floodingOf(sc, plan), plan: plan,
 		Calm: sc.Calm(), Crossing: plan.Crossing(), Length: plan.Length, Sensors: plan.Sensors, Lag: plan.Lag,
-		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1, Reach: plan.Reach,
+		RoundTrip: sc.Deployment.Backhaul.Longest(plan.Subregions()), Sharded: plan.Shards() > 1, Reach: plan.Reach, Breaks: plan.Breaks,
 	}
 	for s := range plan.Subregions() {
 		n.Dense, n.RadioCutShows = append(n.Dense, isDense(plan, s)), append(n.RadioCutShows, radioCutShows(plan, s))

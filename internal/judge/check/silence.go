@@ -169,7 +169,7 @@ func (h *history) radioFailed(s int, during interval) bool {
 // could give one. In a sparse subregion it also may be if the node is out alone: groups walk out of contact.
 func (h *history) heardByStorage(s int, during interval) bool {
 	out := func(n int) bool {
-		return n >= 0 && n < len(h.subregions) && h.subregions[n].nodeFault(during, (*fault).disables)
+		return h.levee(s).Contains(n) && h.subregions[n].nodeFault(during, (*fault).disables)
 	}
 	if h.sparse(s) {
 		return !out(s) || !out(s-1) && !out(s+1)
@@ -189,9 +189,7 @@ func (h *history) sparse(s int) bool {
 // last heard, some subregion has lost a tenth, and all the nodes around have been in sight. A clear covers only earlier deaths.
 func (j *judge) dueSilence(o *loadgen.Observation, scope roster.Span, where int) {
 	h, at, reach := j.history, o.At.Stamp(), j.history.options.Reach
-	around := func(by int) roster.Span {
-		return roster.Span{First: max(0, where-by), Last: min(len(h.subregions)-1, where+by)}
-	}
+	around := func(by int) roster.Span { return h.around(where, by) }
 	since, enough, wait := api.Time(0), 0, h.twoSlots()
 	for s := range around(2*reach + 2).All {
 		inSight := j.silences.inSight[nodeView{o.Control, s}]

@@ -56,12 +56,13 @@ func (p *subregionHistory) capturedDuring(during interval) bool {
 	return p.nodeFault(during, func(f *fault) bool { return f.what == capturedFault })
 }
 
-// holders returns primary s and its candidate backups, the two nearest among the nodes that it
+// holders returns primary s and its candidate backups, the two nearest on its levee among the nodes that it
 // was added with. If those are fewer than three, older ones make up the number.
 func (h *history) holders(s int) roster.Span {
-	added := h.addedWith(s)
-	first := max(0, min(max(s-1, added.First), added.Last-2))
-	return roster.Span{First: first, Last: min(first+2, added.Last)}
+	added, levee := h.addedWith(s), h.levee(s)
+	last := min(added.Last, levee.Last)
+	first := max(levee.First, min(max(s-1, added.First), last-2))
+	return roster.Span{First: first, Last: min(first+2, last)}
 }
 
 // disables reports whether the fault keeps a storage node from holding or serving its copies.

@@ -37,7 +37,7 @@ func connected(f *field.Field, id roster.SensorID, t roster.Time) bool {
 	plan := f.Plan()
 	var rest []transceiver.Fix
 	for other := range roster.SensorID(plan.IDs()) {
-		if !plan.Spare(other) {
+		if !plan.Spare(other) && plan.LeveeOf(other).First == plan.LeveeOf(id).First {
 			rest = append(rest, f.Locate(other, t))
 		}
 	}

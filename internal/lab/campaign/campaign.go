@@ -29,6 +29,8 @@ type Options struct {
 	Overload bool
 	// Takeover does the same with its takeover.
 	Takeover bool
+	// Breaks gives every seed's network several levees.
+	Breaks bool
 	// Saved scenarios, if there are any, are run in place of the seeds. See Load.
 	Saved []*scenario.Scenario
 	// Workers is how many seeds run side by side: one a core if 0.
@@ -82,10 +84,14 @@ func (o Options) Draw(ctx context.Context, seed uint64) (*scenario.Scenario, err
 	switch {
 	case o.Takeover:
 		return DrawTakeover(seed)
+	case o.Breaks:
+		return DrawApart(seed)
 	case o.Overload, o.Outage == 0 && seed%overloadEvery == overloadEvery-1:
 		return DrawOverload(ctx, seed)
 	case o.Outage == 0 && seed%takeoverEvery == takeoverEvery-2:
 		return DrawTakeover(seed)
+	case o.Outage == 0 && seed%breaksEvery == breaksEvery-1:
+		return DrawApart(seed)
 	}
 	return DrawAfter(seed, o.Outage)
 }

@@ -65,6 +65,26 @@ func TestSeedsDrawEveryFaultAndAttackerAndEndThemInTime(t *testing.T) {
 	}
 }
 
+func TestSomeSeedsHaveSeveralLeveesAndAddOne(t *testing.T) {
+	apart, added := 0, 0
+	for seed := uint64(breaksEvery - 1); seed < 2000; seed += breaksEvery {
+		if seed%overloadEvery == overloadEvery-1 {
+			continue
+		}
+		sc, err := Options{}.Draw(t.Context(), seed)
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		apart += min(1, len(sc.Layout.Breaks))
+		if slices.ContainsFunc(sc.Changes, func(c scenario.Change) bool { return c.NewLevee }) {
+			added++
+		}
+	}
+	if apart < 200 || added < 10 {
+		t.Errorf("of 2000 seeds, %d have breaks and %d add a levee", apart, added)
+	}
+}
+
 func TestAFewSeedsBeginWithALongOutageOfEachKind(t *testing.T) {
 	seeds, kinds := 0, map[string]bool{}
 	for seed := range uint64(2000) {

@@ -45,6 +45,8 @@ type dice struct {
 	focusAt time.Duration
 	// replacesDisks asks for replaceEveryDisk.
 	replacesDisks bool
+	// apart asks for several levees.
+	apart bool
 }
 
 // Draw returns a seed's scenario: a small network with a random mix of faults
@@ -78,6 +80,7 @@ func newDice(seed uint64, kind string) *dice {
 // drawAll draws the network, its faults and its attackers.
 func (d *dice) drawAll() (err error) {
 	d.network()
+	d.breaks()
 	d.unevenLayout()
 	d.deepWater()
 	d.manyReplicas()

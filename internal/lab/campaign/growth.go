@@ -9,7 +9,7 @@ import (
 
 // growth has an operator change the plan during the storm, in one seed of six. Some of what is added then fails too.
 func (d *dice) growth() {
-	if d = d.own("growth"); !d.oneIn(6) {
+	if d = d.own("growth"); !d.oneIn(6) && (!d.apart || !d.oneIn(4)) {
 		return
 	}
 	plan, at := d.plan, d.between(stormFrom, stormUntil/2)
@@ -21,6 +21,7 @@ func (d *dice) growth() {
 		switch d.IntN(8) {
 		case 0, 1, 2:
 			c.Subregions = plan.Subregions() + pick(d, 1, 2, 3, 4)
+			c.NewLevee = d.apart && c.Subregions >= plan.Subregions()+roster.ShortestLevee
 		case 3, 4:
 			c.Spares = plan.Spares + pick(d, 1, 3)
 		case 5, 6:

@@ -214,7 +214,7 @@ func TestPlantedBugsThatNeedTheirMomentAreCaught(t *testing.T) {
 }
 
 func passesUnplanted(t *testing.T, seed uint64) bool {
-	sc, err := Draw(seed)
+	sc, err := Options{}.Draw(t.Context(), seed)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,9 +14,11 @@ const noticeKind = 'G'
 type notice struct {
 	_ struct{} `cbor:",toarray"`
 	// Step counts the steps before it.
-	Step                        int
-	Subregions, Sensors, Spares int
-	From                        roster.Period
+	Step int
+	// Subregions is negative if they are a levee of their own. A field for that would keep earlier releases' sensors from reading any notice.
+	Subregions      int
+	Sensors, Spares int
+	From            roster.Period
 }
 
 // Notices is what a sensor needs to pass on the roster's growth, and to check what it is told of more.
@@ -30,6 +32,9 @@ type Notices struct {
 func (a Authority) Notices(steps []roster.Growth) *Notices {
 	n := &Notices{Authority: a.Key()}
 	for i, g := range steps {
+		if g.Break {
+			g.Subregions = -g.Subregions
+		}
 		n.Signed = append(n.Signed, codec.Sign(a.Signer(), noticeKind, notice{Step: i, Subregions: g.Subregions, Sensors: g.Sensors, Spares: g.Spares, From: g.From}))
 	}
 	return n
@@ -39,5 +44,5 @@ func (a Authority) Notices(steps []roster.Growth) *Notices {
 func ReadNotice(signed codec.Signed) (step int, _ roster.Growth, err error) {
 	var n notice
 	err = signed.Peek(noticeKind, &n)
-	return n.Step, roster.Growth{Subregions: n.Subregions, Sensors: n.Sensors, Spares: n.Spares, From: n.From}, err
+	return n.Step, roster.Growth{Subregions: max(n.Subregions, -n.Subregions), Break: n.Subregions < 0, Sensors: n.Sensors, Spares: n.Spares, From: n.From}, err
 }

@@ -45,9 +45,11 @@ type Amendment struct {
 
 // Growth adds to the roster. It is a stored format.
 type Growth struct {
-	// Subregions are added at the end of the levee, with so many Sensors each.
+	// Subregions are added at the end of the last levee, with so many Sensors each.
 	Subregions int `json:"subregions,omitempty"`
 	Sensors    int `json:"sensors,omitempty"`
+	// Break makes them a levee of their own.
+	Break bool `json:"break,omitempty"`
 	// Spares are added to every subregion.
 	Spares int `json:"spares,omitempty"`
 	// From is the first period of all these.
@@ -156,6 +158,9 @@ func (p *Plan) grownBy(g Growth) (Config, error) {
 		return c, fmt.Errorf("sensors and spares must number 0 to %d", MaxSensors)
 	case g.From < 1 || g.From >= MaxPeriods || len(c.Growth) > 0 && g.From < c.Growth[len(c.Growth)-1].From:
 		return c, errors.New("growth must begin after the network, and no sooner than its last growth")
+	}
+	if g.Break {
+		c.Breaks = append(slices.Clip(c.Breaks), p.Subregions())
 	}
 	c.Sensors = slices.Concat(c.Sensors, slices.Repeat([]int{g.Sensors}, g.Subregions))
 	c.Spares, c.Growth = c.Spares+g.Spares, append(slices.Clip(c.Growth), g)

@@ -31,7 +31,7 @@ func (p *Plan) CellKM(s, cell int) (from, to float64) {
 }
 
 // Block is the subregions between two neighbouring cuts, for as long as no Redrawing cuts them or gives them to
-// another district. It lies in one shard and one district. First and From name it. Growth may lengthen the last block.
+// another district. It lies in one shard, one levee and one district. First and From name it. Growth may lengthen the last block.
 type Block struct {
 	Span
 	District DistrictID
@@ -81,7 +81,8 @@ func (p *Plan) blockIn(then, s int) Block {
 func (p *Plan) uncut(s int) Span {
 	size, shardStart := MaxBlockCells/p.Cells(), p.ShardOf(s)*p.ShardSize
 	first := shardStart + (s-shardStart)/size*size
-	return Span{first, min(first+size, shardStart+p.ShardSize, p.Subregions()) - 1}
+	levee := p.Levee(s)
+	return Span{max(first, levee.First), min(first+size-1, shardStart+p.ShardSize-1, levee.Last)}
 }
 
 // narrow returns the part of a block that is in one district with subregion s, and joined to it.

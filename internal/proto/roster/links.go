@@ -51,8 +51,9 @@ const CarryReach = 30
 func (p *Plan) LinkedTo(c int) []int { return p.controlsWithin(c, StorageReach+CarryReach) }
 
 // controlsWithin returns the others that follow a log within so many subregions of those that c follows.
+// It passes over breaks, since revisions spread along these links.
 func (p *Plan) controlsWithin(c, margin int) (others []int) {
-	near := p.Widen(p.Followed(c), margin)
+	near := p.WidenOverBreaks(p.Followed(c), margin)
 	for _, other := range p.AllControls() {
 		if followed := p.Followed(other); other != c && followed.First <= near.Last && near.First <= followed.Last {
 			others = append(others, other)

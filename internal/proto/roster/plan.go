@@ -40,6 +40,9 @@ type Config struct {
 	// until they are enrolled or heard.
 	Spares int `json:"spares"`
 
+	// Breaks has the first subregion of each levee but the first, in order.
+	Breaks []int `json:"breaks,omitempty"`
+
 	// Length and Width are a subregion's, and Range is the radio's, in metres.
 	Length float64 `json:"length"`
 	Width  float64 `json:"width"`
@@ -180,7 +183,7 @@ func NewPlan(c Config) (*Plan, error) {
 	case c.Gateways < 0 || c.Gateways > MaxGateways:
 		return nil, fmt.Errorf("%d gateways: use 0 to %d", c.Gateways, MaxGateways)
 	}
-	return p, cmp.Or(p.numberSensors(), p.numberControls(), p.draw())
+	return p, cmp.Or(p.checkBreaks(), p.numberSensors(), p.numberControls(), p.draw())
 }
 
 // Subregions returns their number.
@@ -209,8 +212,16 @@ func (sp Span) All(yield func(int) bool) {
 	}
 }
 
-// Widen returns the span with up to margin more subregions at each end.
+// Widen returns the span with up to margin more subregions at each end. It stops at a break.
 func (p *Plan) Widen(sp Span, margin int) Span {
+	if len(p.Breaks) == 0 {
+		return p.WidenOverBreaks(sp, margin)
+	}
+	return Span{max(p.Levee(sp.First).First, sp.First-margin), min(p.Levee(sp.Last).Last, sp.Last+margin)}
+}
+
+// WidenOverBreaks is Widen for what goes by the subregions' numbers, and not along the ground.
+func (p *Plan) WidenOverBreaks(sp Span, margin int) Span {
 	return Span{max(0, sp.First-margin), min(p.Subregions()-1, sp.Last+margin)}
 }
 
@@ -233,7 +244,7 @@ func (p *Plan) StorageAt(s int) (x, y float64) { return (float64(s) + 0.5) * p.L
 // StorageReach is how many subregions apart a primary and its backup can be.
 const StorageReach = 2
 
-// Backups returns the candidate backups of primary s: its nearest neighbours among the subregions that it was added with.
+// Backups returns the candidate backups of primary s: its nearest neighbours on its levee, among the subregions that it was added with.
 // They never change, so no growth moves a log, or needs a new key in an old sensor.
 func (p *Plan) Backups(s int) []int {
 	switch among := p.backedAmong(s); {
@@ -250,7 +261,8 @@ func (p *Plan) Backups(s int) []int {
 // backedAmong returns the subregions that were added with s, and older ones if those are too few for three copies.
 func (p *Plan) backedAmong(s int) Span {
 	_, added := p.growthOf(s)
-	return Span{max(0, min(added.First, added.Last-2)), added.Last}
+	levee := p.Levee(s)
+	return Span{max(levee.First, min(added.First, added.Last-2)), min(added.Last, levee.Last)}
 }
 
 // BetweenBackups reports whether subregion s has a backup on each side.

@@ -148,11 +148,19 @@ func (p *Plan) Members(s int) []SensorID {
 // those within its reach that there were when it was added.
 func (p *Plan) Territory(id SensorID) Span {
 	home, _ := p.Home(id)
-	return Span{max(0, home-p.Reach), min(p.EndFor(id), home+p.Reach)}
+	around := p.Around(home)
+	return Span{around.First, min(p.endFor(id), around.Last)}
 }
 
-// EndFor returns the levee's last subregion at the time that a sensor was added.
-func (p *Plan) EndFor(id SensorID) int {
+// LeveeOf returns an existing sensor's levee, as it was when the sensor was added.
+func (p *Plan) LeveeOf(id SensorID) Span {
+	home, _ := p.Home(id)
+	levee := p.Levee(home)
+	return Span{levee.First, min(p.endFor(id), levee.Last)}
+}
+
+// endFor returns the network's last subregion at the time that a sensor was added.
+func (p *Plan) endFor(id SensorID) int {
 	if l := p.lotOf(id); l != nil {
 		return l.end
 	}

@@ -114,7 +114,7 @@ func (r *Router) review(now roster.Time, p *passage, here point) {
 	p.waiting = slices.DeleteFunc(p.waiting, func(x passenger) bool {
 		return x.Deliveries >= enoughDeliveries || x.Deliveries > 0 && tired && x.Standby() ||
 			x.class == repeatClass && noRepeats ||
-			x.Stop < 0 || x.Stop >= r.plan.Subregions() || (x.Stop-x.subregion)*p.step() > roster.CarryReach
+			!r.plan.Joined(x.subregion, x.Stop) || (x.Stop-x.subregion)*p.step() > roster.CarryReach
 	})
 }
 

@@ -79,18 +79,22 @@ type Sensor struct {
 	leg   leg
 	field *Field
 	id    roster.SensorID
-	// began is its first period's start, and east where the levee then ended, in metres.
+	// began is its first period's start, and levee where that then ended.
 	began roster.Time
-	east  float64
+	levee ends
 }
 
 // Sensor returns an existing sensor's instruments.
 func (f *Field) Sensor(id roster.SensorID) *Sensor {
-	return &Sensor{field: f, id: id, began: f.plan.PeriodStart(f.plan.FirstPeriod(id)), east: f.eastFor(id)}
+	return &Sensor{field: f, id: id, began: f.plan.PeriodStart(f.plan.FirstPeriod(id)), levee: f.endsFor(id)}
 }
 
-func (f *Field) eastFor(id roster.SensorID) float64 {
-	return float64(f.plan.EndFor(id)+1) * f.plan.Length
+// ends are a levee's, in metres.
+type ends struct{ west, east float64 }
+
+func (f *Field) endsFor(id roster.SensorID) ends {
+	levee := f.plan.LeveeOf(id)
+	return ends{float64(levee.First) * f.plan.Length, float64(levee.Last+1) * f.plan.Length}
 }
 
 // Locate returns the sensor's position and velocity. Before its first
@@ -100,7 +104,7 @@ func (s *Sensor) Locate(now roster.Time) transceiver.Fix {
 	if t < s.leg.from || t >= s.leg.until {
 		s.leg = s.field.territory(s.id).legAt(t, s.leg)
 	}
-	return turnBack(s.leg.at(t), s.east)
+	return turnBack(s.leg.at(t), s.levee)
 }
 
 // Measure returns the true value where the sensor is when the slot falls due.

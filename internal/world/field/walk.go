@@ -39,11 +39,11 @@ func (l *leg) at(t float64) transceiver.Fix {
 
 // turnBack mirrors a walk at the levee's ends. Merely keeping waypoints
 // inside them would leave the last 100 m nearly empty.
-func turnBack(fix transceiver.Fix, east float64) transceiver.Fix {
-	if fix.X < 0 {
-		fix.X, fix.VX = -fix.X, -fix.VX
-	} else if fix.X > east {
-		fix.X, fix.VX = 2*east-fix.X, -fix.VX
+func turnBack(fix transceiver.Fix, levee ends) transceiver.Fix {
+	if fix.X < levee.west {
+		fix.X, fix.VX = 2*levee.west-fix.X, -fix.VX
+	} else if fix.X > levee.east {
+		fix.X, fix.VX = 2*levee.east-fix.X, -fix.VX
 	}
 	return fix
 }
@@ -68,11 +68,12 @@ func (f *Field) territory(id roster.SensorID) *territory {
 	r.home = point{float64(subregion)*plan.Length + own.With(0).Between(margin, plan.Length-margin), own.With(1).Between(0, plan.Width)}
 	west, east := float64(reach.First)*plan.Length+margin, float64(reach.Last+1)*plan.Length-margin
 	r.west, r.east = west, east
-	if reach.First == 0 {
-		r.west = -east
+	levee := plan.LeveeOf(id)
+	if reach.First == levee.First {
+		r.west = 2*f.endsFor(id).west - east
 	}
-	if reach.Last == plan.EndFor(id) {
-		r.east = 2*f.eastFor(id) - west
+	if reach.Last == levee.Last {
+		r.east = 2*f.endsFor(id).east - west
 	}
 	r.west, r.east = max(r.west, r.home.x-r.Roam), min(r.east, r.home.x+r.Roam)
 	r.tourTime = crossingsPerTour * math.Hypot(r.east-r.west, r.width) / r.MinSpeed
@@ -158,7 +159,7 @@ func (f *Field) Haunts(id roster.SensorID) iter.Seq2[float64, float64] {
 	return func(yield func(x, share float64) bool) {
 		for i := range places {
 			along := (float64(i) + 0.5) / places
-			if !yield(turnBack(transceiver.Fix{X: r.west + along*(r.east-r.west)}, f.eastFor(id)).X, 6*along*(1-along)/places) {
+			if !yield(turnBack(transceiver.Fix{X: r.west + along*(r.east-r.west)}, f.endsFor(id)).X, 6*along*(1-along)/places) {
 				return
 			}
 		}

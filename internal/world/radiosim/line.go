@@ -10,6 +10,9 @@ import (
 // perMetre is the resolution of positions in the line.
 const perMetre = 16
 
+// sideBySide is how many levees lie each beside the last, before one lies in line with the first again.
+const sideBySide = 16
+
 // position is a point on the levee, in units of 1/perMetre of a metre from the line's origin.
 type position struct{ x, y int32 }
 
@@ -44,6 +47,8 @@ type line struct {
 	// origin is the x that receivers count from, and length how far they can go, in metres.
 	origin, length float64
 	reach          int64
+	// apart is how far each levee lies to the side of the last, so that no frame is heard or felt across a break.
+	apart int32
 }
 
 func newLine(m *Medium) line {
@@ -53,6 +58,7 @@ func newLine(m *Medium) line {
 		origin:    float64(covered.First) * m.plan.Length,
 		length:    float64(covered.Len()) * m.plan.Length,
 		reach:     int64(m.plan.Range * perMetre),
+		apart:     int32((m.plan.Width + (1+interference)*m.plan.Range) * perMetre),
 	}
 	for i := range m.nodes {
 		n := &m.nodes[i]
@@ -77,11 +83,14 @@ func (l *line) locate(s *receiver, n *node, m *Medium) {
 		fix = n.walk.Locate(m.now)
 	}
 	s.x, s.y = int32((fix.X-l.origin)*perMetre), int32(fix.Y*perMetre)
+	if len(m.plan.Breaks) > 0 {
+		s.y += l.apart * int32(m.plan.LeveeNumber(m.plan.SubregionAt(fix.X))%sideBySide)
+	}
 }
 
 // metres returns the position of a receiver.
 func (l *line) metres(s *receiver) (x, y float64) {
-	return l.origin + float64(s.x)/perMetre, float64(s.y) / perMetre
+	return l.origin + float64(s.x)/perMetre, float64(s.y%l.apart) / perMetre
 }
 
 // move updates the positions. Few stations pass each other between surveys,

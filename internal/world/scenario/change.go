@@ -20,6 +20,8 @@ type Change struct {
 	Subregions int `yaml:"subregions,omitempty"`
 	Spares     int `yaml:"spares,omitempty"`
 	Replicas   int `yaml:"replicas,omitempty"`
+	// NewLevee puts a break before the subregions that are added.
+	NewLevee bool `yaml:"new_levee,omitempty"`
 
 	Retention time.Duration `yaml:"retention,omitempty"`
 	SealAfter time.Duration `yaml:"seal_after,omitempty"`
@@ -48,7 +50,7 @@ func (c Change) Amendment(plan *roster.Plan, now roster.Time, sensors int) roste
 		return a
 	}
 	if g.Subregions > 0 {
-		g.Sensors = sensors
+		g.Sensors, g.Break = sensors, c.NewLevee
 	}
 	// By then the new processes must have started, each replica have had its turn, and the new sensors have found routes.
 	lead := 30*time.Second + time.Duration(plan.Replicas)*10*time.Second + time.Duration(max(0, g.Subregions))*200*time.Millisecond

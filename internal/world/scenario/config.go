@@ -24,7 +24,7 @@ func (s *Scenario) Config(start roster.Time) roster.Config {
 	c.ShardSize, c.Replicas = s.Deployment.ShardSize, s.Deployment.Replicas
 	c.Stretches, c.Lines, c.Danger, c.Remind = l.stretches(), l.lines, s.rules(), p.Remind
 	c.Standby, c.Gateways = s.Deployment.Reserves(c, c.Replicas)
-	c.Districts = l.districts()
+	c.Districts, c.Breaks = l.districts(), l.Breaks
 	return c
 }
 

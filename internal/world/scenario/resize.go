@@ -25,6 +25,7 @@ func (s *Scenario) Resize(subregions int) error {
 	}
 	s.Layout.Subregions = subregions
 	s.Layout.fitDistricts(before)
+	s.Layout.fitBreaks(before.Subregions())
 	m := &mapping{from: before.Subregions(), to: subregions}
 	if landmarks := s.landmarks(before); s.furthest(landmarks) >= subregions {
 		m.shrink(landmarks, s.patterned())
@@ -57,6 +58,21 @@ func (s *Scenario) Resize(subregions int) error {
 		boil.KM = math.Round(boil.KM*1e6+float64(m.move(was)-was)*before.Length*1000) / 1e6
 	}
 	return nil
+}
+
+// fitBreaks scales the breaks down together, if the last levee has just become too short. It drops those that then leave one too short.
+func (l *Layout) fitBreaks(before int) {
+	if len(l.Breaks) == 0 || slices.Max(l.Breaks) <= l.Subregions-roster.ShortestLevee {
+		return
+	}
+	var kept []int
+	last := 0
+	for _, s := range l.Breaks {
+		if s = s * l.Subregions / before; s >= last+roster.ShortestLevee && s <= l.Subregions-roster.ShortestLevee {
+			kept, last = append(kept, s), s
+		}
+	}
+	l.Breaks = kept
 }
 
 // furthest returns the highest subregion that an event names.

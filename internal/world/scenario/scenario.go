@@ -53,6 +53,8 @@ type Layout struct {
 	Uneven  float64 `yaml:"uneven"`
 	Sizes   []Size  `yaml:"sizes"`
 	Spares  int     `yaml:"spares"`
+	// Breaks has the first subregion of each levee but the first.
+	Breaks []int `yaml:"breaks,omitempty"`
 	// FlashKB is each sensor's flash for its readings.
 	FlashKB int `yaml:"flash_kb"`
 
