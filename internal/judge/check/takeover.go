@@ -23,7 +23,7 @@ func (m *figures) noteTakeover(p *part) {
 	if f == nil || f.lost == nil || !f.lost.Contains(p.Subregion) || p.flight.from < f.lostFor.from+dying {
 		return
 	}
-	if p.label != nil || !p.healthy && p.Label == api.Unavailable || p.answer.To-p.answer.From < takeoverWindow {
+	if !p.healthy && p.Label == api.Unavailable || p.answer.To-p.answer.From < takeoverWindow {
 		return
 	}
 	switch first := m.takeover[p.Subregion]; {
