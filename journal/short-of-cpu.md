@@ -68,4 +68,6 @@ So the campaign draws 1.75 times the need, and faults of up to 30 s. That is sho
 | A site is killed, and started 15 s later | 5 s | 5 s |
 | 100 queries and 10 lists a second, for 30 s | Well throughout | Well throughout |
 
-After the stall of storage, alarming readings took 40 s to be as prompt as before. While the syncs were slow, up to 13% of parts said that their node was down, which was not traced.
+After the stall of storage, alarming readings took 40 s to be as prompt as before. While the syncs were slow, up to 13% of parts said that their node was down.
+
+That was Pebble, which makes a writer wait for two or three syncs whenever its memtable is full. A storage node does all its work in turn, so it answered no probe meanwhile. It now has the control process's queue of writes, with room for 4 MB. With 8 nodes in a 60% flood and syncs of 1 s for 200 s, the replicas gave a node up 27 times before, and never after. Parts that were `unavailable` fell from 4.3% to none, and the CPU was the same.

@@ -26,6 +26,7 @@ func TestRealProcesses(t *testing.T) {
 		"AQueryJustAfterAFaultIsUnavailable":         aQueryJustAfterAFaultIsUnavailable,
 		"StoredReadingsOutliveADisk":                 storedReadingsOutliveADisk,
 		"AnEmptyReplicaCopiesItsTwin":                anEmptyReplicaCopiesItsTwin,
+		"AStandbyTakesOverAndHandsBack":              aStandbyTakesOverAndHandsBack,
 		"ARenewedCertificateIsServed":                aRenewedCertificateIsServed,
 		"ABusyDefaultPortGivesWay":                   aBusyDefaultPortGivesWay,
 		"NoProcessOutlivesUpAndTheNextResumes":       noProcessOutlivesUpAndTheNextResumes,

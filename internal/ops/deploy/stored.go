@@ -39,7 +39,7 @@ var stored = struct{ top, process map[string]Kind }{
 
 		lockFile: Passing, rootLockFile: Passing, fillingFile: Passing, restoringDir: Passing, sharesDir: Passing,
 		FallbackDir + "*": Passing, fallbackMarkFile: Passing, truthDir: Passing, "load": Passing,
-		RecoveryKeyFile: Passing,
+		RecoveryKeyFile: Passing, "waking-*.lock": Passing,
 
 		// What 0.4.0 had of a lost network, until it is imported.
 		oldSalvageFiles: Defining, "lost-network": Passing,

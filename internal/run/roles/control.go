@@ -18,7 +18,10 @@ import (
 )
 
 func runControl(ctx context.Context, p *cluster.Process) error {
-	pages.ForSensors(sensorsIn(p.Plan, p.Plan.Followed(p.Self.Index)))
+	preferHugePages := func() { pages.ForSensors(sensorsIn(p.Plan, p.Plan.Followed(p.Self.Index))) }
+	if !p.Plan.IsStandby(p.Self.Index) {
+		preferHugePages()
+	}
 	if err := os.RemoveAll(p.BackupDir(p.Self)); err != nil {
 		p.Log.Warn("cannot delete the snapshot of a backup that broke off", "error", err)
 	}
@@ -33,6 +36,12 @@ func runControl(ctx context.Context, p *cluster.Process) error {
 	})
 	if err != nil {
 		return err
+	}
+	if p.Plan.IsStandby(p.Self.Index) { // they would double its memory while it sleeps
+		go func() {
+			<-d.Woken()
+			preferHugePages()
+		}()
 	}
 	radios := radiohost.Client{Layout: p.Radios(), Dial: cluster.RadioDialer(d.Links())}
 	go announceSpares(ctx, d, radios, p.Log)

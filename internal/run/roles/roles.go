@@ -47,8 +47,8 @@ func sensorsIn(plan *roster.Plan, subregions roster.Span) (count int) {
 	return count
 }
 
-// controlQueue is how far a control process's disk may fall behind before the process waits for it.
-const controlQueue = 256 << 20
+// queues has how far a process's disk may fall behind before the process waits for it. A storage node that waits answers no probe.
+var queues = map[message.Role]int{message.Control: 256 << 20, message.Storage: 4 << 20}
 
 // fewSubregions is the most that a small shard follows.
 const fewSubregions = 32
@@ -57,7 +57,7 @@ const fewSubregions = 32
 func openDisk(p *cluster.Process, synced func(ticket uint64)) (*pebbledisk.Disk, error) {
 	store, err := pebbledisk.Open(p.DataDir(), pebbledisk.Options{
 		Synced: synced, Fail: p.Abort, Log: p.Log, Small: p.Self.Role == message.Storage, NoteOrigin: p.Self.Role == message.Control,
-		Queue: map[message.Role]int{message.Control: controlQueue}[p.Self.Role], Large: p.Self.Role == message.Control,
+		Queue: queues[p.Self.Role], Large: p.Self.Role == message.Control,
 		Few: p.Self.Role == message.Control && p.Plan.Followed(p.Self.Index).Len() <= fewSubregions && p.Plan.Shards() > 1,
 		SetAside: func(damage error, path string) {
 			p.Log.Error("rebuilding the store from other nodes", "cause", damage, "kept", path)
