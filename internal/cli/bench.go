@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"sync"
@@ -67,6 +68,7 @@ to which its faults and its crowd are fitted.`,
 				return err
 			}
 		}
+		o.SetWebhooks = func(ctx context.Context, urls map[string]string) error { return setWebhooks(ctx, o.Dir, urls) }
 		report, err := bench.Run(cmd.Context(), o)
 		if err == nil {
 			err = printVerdict(cmd, *asJSON, report, report.Result)

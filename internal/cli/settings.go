@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -215,6 +216,23 @@ func readWebhook(a *roster.Amendment, r *deploy.Root, of roster.DistrictID, addr
 		a.Webhooks = map[string][]byte{of.Name: r.SealWebhook(address)}
 	}
 	return nil
+}
+
+// setWebhooks gives districts theirs in one change, by name, and the network the one with no name.
+func setWebhooks(ctx context.Context, dir string, urls map[string]string) error {
+	draft := func(r *deploy.Root, _ roster.Time) (roster.Amendment, *api.Action, error) {
+		a := roster.Amendment{Edition: r.Plan.Edition() + 1, Webhooks: map[string][]byte{}}
+		for district, address := range urls {
+			if district == "" {
+				a.Webhook = r.SealWebhook(address)
+			} else {
+				a.Webhooks[district] = r.SealWebhook(address)
+			}
+		}
+		action, err := rootAction(&api.Note{}, api.VerbSettings, "the webhooks")
+		return a, action, err
+	}
+	return applyPlanChange(ctx, dir, func(string, ...any) {}, &deploy.PlanChange{OnlySettings: true, Draft: draft})
 }
 
 func positiveDuration(text string) (time.Duration, error) {

@@ -171,5 +171,6 @@ func (c *Checker) Intact(node int, since api.Time) bool {
 func (c *Checker) Result() *Result {
 	r := c.figures.sum()
 	r.Verdict.merge(&c.judge.verdict)
+	r.addFirstAlarms(c.judge.firstAlarms)
 	return r
 }

@@ -78,6 +78,7 @@ func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 	for i := range o.Alarms {
 		if a := &o.Alarms[i]; a.Kind == api.Danger {
 			j.realDanger(a, at)
+			j.noteFirstAlarm(a)
 			j.newCellsAsk(a, o)
 			subregions, level := standing(a)
 			for _, s := range subregions {

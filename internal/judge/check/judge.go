@@ -29,10 +29,12 @@ type judge struct {
 	// framed holds the honest nodes that have been called proven cheats.
 	framed map[string]bool
 	// accused holds the ids of the alarms that blamed the innocent.
-	accused    map[string]bool
-	dangers    dangers
-	silences   silences
-	poorSpells map[*fault]siteTally
+	accused map[string]bool
+	dangers dangers
+	// firstAlarms is for the Result.
+	firstAlarms []FirstAlarm
+	silences    silences
+	poorSpells  map[*fault]siteTally
 }
 
 func newJudge(h *history) *judge {

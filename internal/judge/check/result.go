@@ -46,6 +46,7 @@ type Result struct {
 	Guards []Guard `json:"guards"`
 
 	Alarms             map[api.AlarmKind]int `json:"alarms"`
+	FirstAlarms        []FirstAlarm          `json:"first_alarms,omitempty"`
 	MisbehaviourAlarms int                   `json:"misbehaviour_alarms"`
 	FalseAlarms        int                   `json:"false_alarms"`
 	Liars              []Liar                `json:"lying_storage"`
@@ -195,6 +196,7 @@ func (r *Result) merge(o *Result) {
 	r.Askers.merge(&o.Askers)
 	r.Districts.merge(o.Districts)
 	r.Challenges.merge(o.Challenges)
+	r.addFirstAlarms(o.FirstAlarms)
 }
 
 func addCounts[K comparable](to, from map[K]int) {

@@ -85,6 +85,7 @@ func (r *Result) Summary() string {
 	b.WriteString(r.Askers.String())
 	spread("recovery", &r.Recovery)
 	spread("takeover", &r.Takeover)
+	spread("rule to alarm", new(r.RuleToAlarm()))
 	b.WriteString(Line("answers", "%s", LabelShares(r.Labels)))
 	b.WriteString(Line("parts", "%s", LabelShares(r.Parts)))
 	b.WriteString(Line("alarms", "%d danger, %d misbehaviour (%d false), %d silence, %d node-down, %d other",

@@ -32,6 +32,8 @@ type Options struct {
 	// That has no gain to measure. It is off because it changes how alarms close and ask again. Turn it
 	// on for a drill that strikes disks. See journal/checking-rules.md.
 	Acknowledge bool
+	// SetWebhooks gives districts their webhooks, by name, and the network the one with no name. Without it, nobody is paged.
+	SetWebhooks func(ctx context.Context, urls map[string]string) error
 	// Notify is told how the run goes, by several goroutines.
 	Notify func(message string)
 }
@@ -44,6 +46,12 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	desks, err := staffDesks(ctx, o, c.Plan().Districts)
+	if err != nil {
+		return nil, errors.Join(err, c.Stop())
+	} else if desks != nil {
+		defer desks.server.Close()
 	}
 	awaitPast(ctx, c)
 	r := &Report{
@@ -82,6 +90,9 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		return nil, err
 	}
 	o.Notify(fmt.Sprintf("checked in %v", time.Since(checking).Round(time.Second)))
+	if desks != nil {
+		r.Paging = desks.sum(r.FirstAlarms, checking)
+	}
 	r.Streams = streams // the checker has seen only those that were recorded
 	if r.Story != nil {
 		r.Story.Memory = r.memory

@@ -39,6 +39,8 @@ type Report struct {
 	Usage          map[string]usage.Role `json:"usage"`
 	Machine        usage.Machine         `json:"machine"`
 	BusiestControl usage.Control         `json:"busiest_control"`
+	// Paging is nil unless the run had receivers.
+	Paging *Paging `json:"paging,omitempty"`
 	// Floor is of the control processes' health checks.
 	Floor *usage.Floor `json:"floor"`
 
@@ -50,6 +52,9 @@ type Report struct {
 func (r *Report) String() string {
 	text := r.Details() + r.whereTheTimeGoes() + fmt.Sprintf("%s, %d subregions, seed %d, %.6g queries/s for %.0f s, %d cores\n",
 		r.Scenario, r.Subregions, r.Seed, r.Rate, r.Seconds, r.Cores) + r.Summary()
+	if r.Paging != nil {
+		text += r.Paging.String()
+	}
 	if radio := r.Radio; radio != nil {
 		verdict := "guard held"
 		if r.Void {
