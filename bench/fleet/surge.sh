@@ -48,10 +48,11 @@ check() {
 	local span
 	span=$(zone) || return 0
 	# shellcheck disable=SC2046
-	"$steps" gather $(hosts_with 'storage|control') "$CENTER"
+	"$steps" gather $(hosts_with 'storage|control|standby|gateway') "$CENTER"
 	mv "$WORK/gathered/$CENTER" "$WORK/center"
-	"$steps" check "$span" "$WORK/public" --skew "${SKEW:-100ms}" >"$results/staff.json" 2>"$results/staff.log" || true
-	"$steps" check "$span" "$WORK/center" --skew "${SKEW:-100ms}" >"$results/center.json" 2>"$results/center.log" || true
+	"$steps" check "$span" "$WORK/public" --skew "${SKEW:-100ms}" >"$results/staff.json" 2>"$results/staff.log" &
+	"$steps" check "$span" "$WORK/center" --skew "${SKEW:-100ms}" >"$results/center.json" 2>"$results/center.log" &
+	wait # the report tells of any broken promise
 }
 
 report() {

@@ -69,8 +69,13 @@ func (j *judge) parts(x *loadgen.Exchange, stream *streamSum) (parts []*part) {
 		left, entriesOf = stream.stray(), stream.of
 	}
 	for i := range x.Answer.Subregions {
+		subregion := x.Answer.Subregions[i].Subregion
+		entries := entriesOf(subregion)
+		// A far part matters here only if it has an entry of a covered sensor. A stream's were checked for that as they came.
+		if j.history.isFar(subregion) && (stream != nil || entries.Len() == 0) {
+			continue
+		}
 		p := &part{asked: a, Part: &x.Answer.Subregions[i], index: i}
-		entries := entriesOf(p.Subregion)
 		p.rows, p.gaps, p.pending = entries.Readings, entries.Gaps, entries.Pending
 		p.own = j.history.scope.Contains(p.Subregion)
 		p.healthy = j.history.healthy(p.Subregion, interval{a.answer.From, a.answer.To}) && j.history.healthy(p.Subregion, a.flight)

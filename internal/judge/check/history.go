@@ -112,6 +112,12 @@ func (h *history) record(e *truth.Event) error {
 
 func (h *history) covers(sensor int) bool { return h.options.Covers == nil || h.options.Covers(sensor) }
 
+// isFar reports whether a Checker that covers only the sensors of its scope has none that can be in a subregion.
+func (h *history) isFar(subregion int) bool {
+	margin := 2 * (h.options.Reach + 1)
+	return h.options.Covers != nil && (subregion < h.scope.First-margin || subregion > h.scope.Last+margin)
+}
+
 // owns reports whether a query as a whole is this Checker's to count. Of the
 // Checkers that share a load, that is the one with its first subregion.
 func (h *history) owns(q *loadgen.Query) bool {
