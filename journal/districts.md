@@ -9,7 +9,7 @@ Floods on opposite banks became one alarm, and five sensors of the left bank rep
 
 ## Tokens
 
-A district's token is a role of its own, between the viewer's and the operator's. So a route that says nothing refuses it, and only six take it. The other way, a flag on an operator's token that each route must look at, fails open.
+A district's token is a role of its own, between the viewer's and the operator's. So a route that says nothing refuses it, and only seven take it. The other way, a flag on an operator's token that each route must look at, fails open.
 The district travels in the action's `Bearer`, and the shard that takes the action checks it against its own borders. A gateway passes a change on with the client's own token, so it has no check of its own to get wrong.
 
 `TestADistrictsTokenChangesNothingElsewhere` walks the table of routes, at every control process and at a gateway. It fails for a route that takes such a token and has no attempt inside and outside the district.
@@ -64,6 +64,9 @@ A notice of growth has a fixed form that sensors in the field must go on reading
 
 The checker has its own list of breaks, and takes no fault beyond one as an excuse. Of 260 seeds with breaks, one failed: a stream's label was 2.01 s old, with one site poor and half of a shard's nodes cut off.
 That has nothing to do with breaks, and the same story fails without one. But a shard that follows only a short levee reaches half sooner.
+
+Those seeds now also redraw two districts during the storm. Of 60 more, one failed (`--breaks --seed 3034`): a node with six sensors that hardly move reached none of them at the instant of the last check.
+It passes without its break, and also without its redrawing. Run for 20 minutes, it had no healthy part `unavailable` in 7,554. So I take it for a chance lull in a very sparse subregion, but have not shown that.
 
 | Option | Why not |
 |---|---|

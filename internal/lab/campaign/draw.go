@@ -116,6 +116,7 @@ func (d *dice) drawAll() (err error) {
 	d.blackout()
 	d.changesOfLeader()
 	d.growth()
+	d.districts()
 	d.manyRestarts()
 	d.stoppedClock()
 	d.slowBoot()
