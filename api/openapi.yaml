@@ -787,8 +787,8 @@ components:
     Label: {required: true, schema: {$ref: "#/components/schemas/Label"}}
     Watermark: {required: true, schema: {$ref: "#/components/schemas/Time"}}
     Load:
-      description: Share queries among the replicas. With `leading`, leave this one out for a second.
-      schema: {type: string, enum: [busy, leading]}
+      description: Share queries among the replicas. With `leading`, leave this one out for a second, and with `starved` for ten.
+      schema: {type: string, enum: [busy, leading, starved]}
     RoundTrip:
       description: The longest round trip to a storage node in milliseconds, if that is across a backhaul. Every answer takes about so long.
       schema: {type: integer}

@@ -41,8 +41,9 @@ const DegradedHeader = "Levee-Degraded"
 const RoundTripHeader = "Levee-Round-Trip"
 
 // LoadHeader asks a client to share its queries among a shard's replicas. With LoadLeading, it should
-// leave this one out for a second, since the others wait for its probes.
-const LoadHeader, LoadBusy, LoadLeading = "Levee-Load", "busy", "leading"
+// leave this one out for a second, since the others wait for its probes. With LoadStarved it should
+// do so for longer, since this one is being kept from running and another is not.
+const LoadHeader, LoadBusy, LoadLeading, LoadStarved = "Levee-Load", "busy", "leading", "starved"
 
 // OverloadProblem is the Type of a Problem that only too many requests have caused:
 // this client's if the status is 429, or everyone's if it is 503.

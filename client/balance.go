@@ -14,6 +14,8 @@ const (
 	shareFor = time.Minute
 	// A leader is left out for spareFor after it has asked for that.
 	spareFor = time.Second
+	// A replica that is starved is left out for starvedFor. Finding out whether it still is costs a slow query.
+	starvedFor = 10 * time.Second
 )
 
 // load is what a client knows of how busy a server is.
@@ -26,6 +28,9 @@ type load struct {
 
 func (c *Client) noteLoad(s *server, h http.Header) {
 	switch h.Get(api.LoadHeader) {
+	case api.LoadStarved:
+		s.sparedUntil.Store(time.Now().Add(starvedFor).UnixNano())
+		c.sharesUntil.Store(time.Now().Add(shareFor).UnixNano())
 	case api.LoadLeading:
 		s.sparedUntil.Store(time.Now().Add(spareFor).UnixNano())
 		fallthrough

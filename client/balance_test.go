@@ -25,7 +25,7 @@ func TestQueriesAreSharedOutOnceAReplicaIsBusy(t *testing.T) {
 	for _, step := range []struct {
 		says string
 		open [4]int64
-	}{{"", [4]int64{12}}, {api.LoadBusy, [4]int64{3, 3, 3, 3}}, {api.LoadLeading, [4]int64{0, 4, 4, 4}}} {
+	}{{"", [4]int64{12}}, {api.LoadBusy, [4]int64{3, 3, 3, 3}}, {api.LoadStarved, [4]int64{0, 4, 4, 4}}, {api.LoadLeading, [4]int64{0, 4, 4, 4}}} {
 		if c.noteLoad(all[0], http.Header{api.LoadHeader: {step.says}}); all[0].sparedUntil.Load() != 0 {
 			all[0].sparedUntil.Add(int64(shareFor)) // however slowly the test runs
 		}

@@ -113,7 +113,7 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 	d.node, err = control.Open(d.now(), control.Options{
 		Plan: o.Plan, Index: o.Index, Authority: o.Authority, Public: o.Public, Revisions: o.Revisions,
 		Incarnation: newIncarnation(), Disk: d.disk, Origin: d.disk.Origin(), Out: d.board, Log: o.Log,
-		Wall: d.now, Monotonic: steadyNow, Grace: d.grace, Behind: d.links.Behind, Swamped: d.swamped, Reopen: func() { go d.reopen() },
+		Wall: d.now, Monotonic: steadyNow, Grace: d.grace, Withheld: d.lag.withheld.Load, Behind: d.links.Behind, Swamped: d.swamped, Reopen: func() { go d.reopen() },
 		OtherRelease: d.links.OtherRelease, MachineOf: o.MachineOf, Turns: o.Turns,
 		Go: d.setAside, Unwritten: d.disk.Queued, FirstFetches: fetches,
 	})

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,10 @@ type lagMeter struct {
 	worst atomic.Int64
 	// samples gets how long each took, if it has room. A ring does not queue behind the datagrams, so their arrears count too.
 	samples chan time.Duration
+	// withheld is what withholding last found. The process had used so much CPU at rangAt. Only a ring uses those three.
+	withheld     atomic.Bool
+	withholding  budget.Withholding
+	used, rangAt time.Duration
 }
 
 // newLagMeter measures until ctx ends. It calls handle at each ring. That must not wait for a lock, which is no shortage of CPU.
@@ -32,6 +37,7 @@ func newLagMeter(ctx context.Context, handle func(), behind func() time.Duration
 	m := &lagMeter{origin: time.Now(), samples: make(chan time.Duration, 1)}
 	var err error
 	m.timer, err = bell.New(ctx, func() time.Duration { return time.Since(m.origin) }, func() {
+		m.reviewWithholding()
 		handle()
 		select {
 		case m.samples <- max(m.overdue(), behind()/burstFactor):
@@ -45,6 +51,13 @@ func newLagMeter(ctx context.Context, handle func(), behind func() time.Duration
 	}
 	m.mark()
 	return m, nil
+}
+
+func (m *lagMeter) reviewWithholding() {
+	now, used := time.Since(m.origin), usedCPU()
+	busy := (used - m.used).Seconds() / (now - m.rangAt).Seconds() / float64(runtime.GOMAXPROCS(0))
+	m.used, m.rangAt = used, now
+	m.withheld.Store(m.withholding.Mark(m.overdue(), busy))
 }
 
 func (m *lagMeter) mark() {

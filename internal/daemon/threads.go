@@ -35,11 +35,10 @@ func newThreads(sharing int) *threads {
 
 // review may be called at any rate, by one goroutine at a time.
 func (t *threads) review() {
-	var usage syscall.Rusage
-	if t.count == 0 || time.Since(t.lookedAt) < reviewThreadsEvery || syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
+	if t.count == 0 || time.Since(t.lookedAt) < reviewThreadsEvery {
 		return
 	}
-	if before := t.count; t.step(time.Now(), time.Duration(usage.Utime.Nano()+usage.Stime.Nano())) != before {
+	if before := t.count; t.step(time.Now(), usedCPU()) != before {
 		runtime.GOMAXPROCS(t.count)
 	}
 }
@@ -55,4 +54,11 @@ func (t *threads) step(now time.Time, used time.Duration) (count int) {
 		t.count = max(t.least, t.count/2)
 	}
 	return t.count
+}
+
+// usedCPU returns the time of a core that the process has used since it started.
+func usedCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -44,9 +44,22 @@ type Leading struct {
 	Watched time.Duration
 	// Grace is how much longer it waits for a node, because it is short of CPU.
 	Grace time.Duration
+	CPU   Supply
 	// Relieves tells the standby of its shard that it is well, and has the readings and carried digests that only the standby had.
 	Relieves bool
 }
+
+// Supply says whether a control process gets the CPU when it has work.
+type Supply uint8
+
+// The supplies.
+const (
+	Ample Supply = iota
+	// Doubtful has been withheld in the last minutes, or is while no replica has an ample one.
+	Doubtful
+	// Starved is withheld, and a replica has an ample one.
+	Starved
+)
 
 // OwnLinks is what a control process has measured of its own links to storage.
 type OwnLinks struct {

@@ -45,6 +45,7 @@ func (h *controlHost) open() (_ message.Node, err error) {
 		Reopen: func() { h.later(0, h.life, h.reopen) },
 		Go:     h.setAside, Turns: turn{h},
 	}
+	options.Withheld = func() bool { return h.cpu <= 0.5 } // the daemon finds that out within a second
 	if core := h.core; core != nil {
 		options.Worked = h.chargeBatch
 		options.Grace = func() time.Duration { return core.grace(h.sim.now) }

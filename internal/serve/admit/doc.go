@@ -26,5 +26,6 @@
 // shard's replicas for a minute. It says leading while the process probes storage for three or more busy replicas.
 // That process answers eight queries at a time, and gives 503 to more unless they are on duty. Open streams go on.
 // The Go client then also leaves it out for a second. One that is cut off, or catching up after that, has the same
-// limit while a replica is ready.
+// limit while a replica is ready. The header says starved while the process is kept from running and a replica is
+// not. It refuses nothing for that, and the Go client leaves it out for ten seconds.
 package admit

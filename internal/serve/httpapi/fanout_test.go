@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -15,8 +16,10 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/gateway/join"
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/admit"
 )
 
 // tapped is a world in which the calls between control processes are counted, and their replies can be held up.
@@ -263,5 +266,57 @@ func TestAnOverloadedShardCostsOnlyItsOwnPartsWhileItIsOneOfAFew(t *testing.T) {
 	w.servers[2].gate = gateOf(0, plenty)
 	if _, err := c.Query(t.Context(), alarming(0, 7)); overloadIn(err) == nil {
 		t.Errorf("with two of four: %v", err)
+	}
+}
+
+func TestSeveralClientsAreNotToldThatTheyAskTooMuch(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t, settled).servers[0]
+	s.gate = gateOf(64, plenty)
+	for name, want := range map[string]int{"greedy": http.StatusTooManyRequests, message.SeveralClients: http.StatusServiceUnavailable} {
+		var held []*admit.Permit
+		for {
+			permit, err := s.gate.Enter(admit.Client{Name: shardPrefix + join.AnswerKind + " " + name})
+			if err != nil {
+				break
+			}
+			held = append(held, permit)
+		}
+		q := &message.Question{Kind: join.AnswerKind, Client: message.Client{Name: name}}
+		if p := (shardEnd{s}).Answer(t.Context(), q, nil); p == nil || p.Status != want || p.Type != api.OverloadProblem {
+			t.Errorf("%s: %v", name, p)
+		}
+		for _, permit := range held {
+			permit.Leave()
+		}
+	}
+}
+
+func TestALinkIsOnlyForTheNetworksOwnProcesses(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for token, want := range map[string]int{"wrong": http.StatusUnauthorized, viewerToken: http.StatusForbidden} {
+		body, sender := io.Pipe()
+		_, err := must(client.New(client.Config{Servers: []string{w.web[0].URL}, Token: token})).Duplex(t.Context(), linkPath, body)
+		if sender.Close(); statusOf(err) != want {
+			t.Errorf("with the token %q: %v", token, err)
+		}
+	}
+}
+
+func TestALinkThatCarriesNonsenseIsClosed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for _, sent := range []string{"\xff\xff\xff\xff", "\x00\x00\x00\x02{}"} {
+		body, sender := io.Pipe()
+		up := must(w.client(0).Duplex(t.Context(), linkPath, body))
+		must(sender.Write([]byte(sent)))
+		if got, _ := io.ReadAll(up); len(got) > 0 {
+			t.Errorf("%q is answered by %q", sent, got)
+		}
+		sender.Close()
+	}
+	if a := must(w.client(2).Query(t.Context(), alarming(0, 0))); a.Label != api.Complete {
+		t.Errorf("afterwards the shard gives %+v", a.Subregions)
 	}
 }

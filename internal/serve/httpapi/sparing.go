@@ -35,6 +35,8 @@ func (s *Server) shareLoad(c *call) error {
 	switch {
 	case crowd && s.behindReplica():
 		return admit.ErrBehind
+	case !s.isGateway() && s.Node.Starved():
+		c.header().Set(api.LoadHeader, api.LoadStarved)
 	case s.spared.Load():
 		if c.header().Set(api.LoadHeader, api.LoadLeading); crowd {
 			return admit.ErrLeading

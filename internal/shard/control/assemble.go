@@ -51,7 +51,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.skipper = skipper{plan: plan, out: n.Out, clock: &n.clock, skips: plan.IsStandby(n.Index)}
 	n.filler = filler{out: n.Out, clock: &n.clock, layout: &n.layout}
 	n.follower = follower{skipper: &n.skipper, out: n.Out, unwritten: n.unwritten, clock: &n.clock, deadline: &n.links.deadline}
-	n.peers = peers{out: n.Out, clock: &n.clock, layout: &n.layout, probes: &n.probes, links: &n.links, startup: &n.startup, watched: n.watcher.Watched, unread: n.unread, relieves: n.relieves, me: *newPeer(plan, n.Index)}
+	n.peers = peers{out: n.Out, clock: &n.clock, layout: &n.layout, probes: &n.probes, links: &n.links, startup: &n.startup, watched: n.watcher.Watched, unread: n.unread, withheld: n.Withheld, relieves: n.relieves, me: *newPeer(plan, n.Index)}
 	for _, index := range plan.PeersOf(n.Index) {
 		p := newPeer(plan, index)
 		if n.peers.possible = append(n.peers.possible, p); plan.IsStandby(index) && n.peers.isReplica(p) {

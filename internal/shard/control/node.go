@@ -58,6 +58,8 @@ type Options struct {
 	// clock, and Grace says how much of a reply's lateness may be this process's own doing.
 	Wall  func() roster.Time
 	Grace func() time.Duration
+	// Withheld, if set, reports whether the process is being kept from running, as a budget.Withholding finds.
+	Withheld func() bool
 	// Behind returns for how long the host has not kept up with its links, and may be nil.
 	Behind func() time.Duration
 	// FirstFetches is how many long fetches may go at once until it has caught up, if that is more than usual. So many replies are checked side by side.

@@ -92,8 +92,11 @@ type peers struct {
 	listenUntil steady.Time
 
 	gauge paths.Gauge
-	// limping is read without the lock.
-	limping atomic.Bool
+	// withheld is the node's option, and withheldAt when that last said so.
+	withheld   func() bool
+	withheldAt steady.Time
+	// limping and starved are read without the lock.
+	limping, starved atomic.Bool
 }
 
 func newPeer(plan *roster.Plan, index int) *peer {
@@ -152,12 +155,15 @@ func (p *peer) names(nodes []byte, s int) bool {
 func (ps *peers) guestOf(node *storageNode) bool { return len(ps.all) > 0 && !ps.me.leads(node) }
 
 // fitter puts a process that has caught up before one that would fetch across the link what its peers have,
-// and then one with sound links before one with poor ones.
+// then one with sound links before one with poor ones, and then one that is not starved before one that is.
 func (p *peer) fitter(other *peer) bool {
 	if p.said.Ready != other.said.Ready {
 		return p.said.Ready
 	}
-	return !p.said.Links.Poor && other.said.Links.Poor
+	if p.said.Links.Poor != other.said.Links.Poor {
+		return other.said.Links.Poor
+	}
+	return p.said.CPU != message.Starved && other.said.CPU == message.Starved
 }
 
 func (p *peer) precedes(other *peer) bool {
@@ -181,7 +187,8 @@ func (ps *peers) hear(from *peer, said message.Leading) {
 		from.way.Time(now, trip)
 		from.wayBeyondOwn.Time(now, trip-max(2*ps.probes.deadline.Slack, ps.excuse(from)))
 	}
-	if from.said.Ready != said.Ready || from.said.Links.Poor != said.Links.Poor || !slices.Equal(from.said.Nodes, said.Nodes) || from.wayBeyondOwn.Late != wasLate {
+	asFit := from.said.Ready == said.Ready && from.said.Links.Poor == said.Links.Poor && from.said.CPU == said.CPU
+	if !asFit || !slices.Equal(from.said.Nodes, said.Nodes) || from.wayBeyondOwn.Late != wasLate {
 		from.said = said
 		ps.choose()
 	}
@@ -265,6 +272,7 @@ func (ps *peers) tick() {
 // announce tells the peers which nodes are answering this process.
 func (ps *peers) announce() {
 	said := message.Leading{Ready: ps.startup.ready.Load(), Nodes: make([]byte, (ps.me.owned.Len()+7)/8), Links: ps.gauge.OwnLinks, Grace: ps.probes.deadline.LastingGrace()}
+	said.CPU = ps.reviewSupply()
 	shared := ps.sharedStrain()
 	yields := ps.probes.isolated.Load() && ps.mayBePoor() // or it would keep its narrow link too full to reach its replica again
 	for _, node := range ps.layout.nodes {

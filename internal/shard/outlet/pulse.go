@@ -59,7 +59,7 @@ func rankOf(n *control.Node, now roster.Time) message.Rank {
 		return message.CutOff
 	case n.Rejoining(), n.Trailing():
 		return message.Behind
-	case n.Limping():
+	case n.Limping(), n.Starved():
 		return message.Slow
 	}
 	return message.Fit

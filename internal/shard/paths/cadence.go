@@ -18,7 +18,7 @@ type Cadence struct{ last message.Leading }
 // Sends reports whether a word is to go.
 func (c *Cadence) Sends(word message.Leading) bool {
 	last := &c.last
-	same := word.Ready == last.Ready && word.Links.Poor == last.Links.Poor && slices.Equal(word.Nodes, last.Nodes) && word.Records == nil &&
+	same := word.Ready == last.Ready && word.Links.Poor == last.Links.Poor && word.CPU == last.CPU && slices.Equal(word.Nodes, last.Nodes) && word.Records == nil &&
 		word.Clock.Verdict == last.Clock.Verdict && word.Clock.Jumped == last.Clock.Jumped && (word.Clock.Echo == 0) == (last.Clock.Echo == 0)
 	if same && word.Clock.Sent.Sub(last.Clock.Sent) <= Rest+Rest/10 {
 		return false
