@@ -78,7 +78,7 @@ It now also counts while the replica has lately needed twice the grace of a twin
 
 ## What went
 
-Batches, the pair's shortcut, the table of stragglers, Arrow between shards, `severed`, `outdone`, `trailing`, and the errands that twins sent by way of storage. Twins that are cut from each other, while one of them also lacks a shard, now only mark that answer. They used to give it 503 as well. That takes two faults.
+Batches, the pair's shortcut, the failure detector for calls between shards, the table of stragglers, Arrow between shards, `severed`, `outdone`, `trailing`, and the errands that twins sent by way of storage. Twins that are cut from each other, while one of them also lacks a shard, now only mark that answer. They used to give it 503 as well. That takes two faults.
 
 Before the old path went, 400 drawn requests were put to one stored network, first through the old path and then through the new: answers in JSON and CSV, overviews, series and `latest`, across up to six shards, with a flood and dead sensors.
 All 36 MB were the same, byte for byte, but for the watermarks. The campaign's 173 seeds of the first 300 that have a shard size of their own broke no rule.

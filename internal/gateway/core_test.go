@@ -189,7 +189,10 @@ func warmRig() *rig {
 	return r
 }
 
-var overload = &api.Problem{Type: api.OverloadProblem, Status: http.StatusServiceUnavailable}
+var (
+	overload = &api.Problem{Type: api.OverloadProblem, Status: http.StatusServiceUnavailable}
+	misdated = &api.Problem{Status: http.StatusUnprocessableEntity}
+)
 
 func TestWhichReplicaAnswersAndHowSoon(t *testing.T) {
 	const soon = 20 * time.Millisecond
@@ -226,6 +229,8 @@ func TestWhichReplicaAnswersAndHowSoon(t *testing.T) {
 		"both have long hung":   {first: func(p *process) { p.hung = true }, second: func(p *process) { p.hung = true }, known: 3 * time.Second, want: Unreached},
 		"both are stuck":        {first: func(p *process) { p.work = time.Minute }, second: func(p *process) { p.work = time.Minute }, want: Late, within: patience + soon, asked: 2},
 		"one is overloaded":     {first: func(p *process) { p.refusal = overload }, second: func(p *process) { p.dead = true }, want: Refused, within: soon, asked: 1},
+		"one finds it misdated": {first: func(p *process) { p.refusal = misdated }, second: func(p *process) { p.dead = true }, want: Refused, within: soon, asked: 1},
+		"one reads it too late": {first: func(p *process) { p.refusal, p.work = misdated, 1100*time.Millisecond }, second: func(p *process) { p.dead = true }, want: Late, within: patience, asked: 1},
 		"the question is wrong": {first: func(p *process) { p.refusal = &api.Problem{Status: http.StatusBadRequest} }, want: Refused, within: soon, asked: 1},
 	} {
 		r := warmRig()
@@ -289,6 +294,33 @@ func TestAShortReplyPassesLongOnes(t *testing.T) {
 	// The long one has outlasted its patience by now, but it is arriving.
 	if r.run(time.Minute); long.took() < 2*patience || len(long.Replies[0].Body) != 1+40*message.Window || p.open != 0 {
 		t.Errorf("the long one has %d bytes after %v, and %d questions are open", len(long.Replies[0].Body), long.took(), p.open)
+	}
+}
+
+func TestAReplyThatIsCutOffCountsAsOverloadOnlyIfItsShardSaysSo(t *testing.T) {
+	for want, cutOff := range map[Outcome]func(*process){
+		Refused:   func(p *process) { p.link.outlet.Refuse(p.rig.core.lastNumber, overload) },
+		Unreached: (*process).breakLink,
+	} {
+		r := warmRig()
+		p := r.processes[0]
+		r.processes[1].dead, p.padding = true, 100*message.Window
+		a := r.begin(requestFor(0))
+		r.run(2 * usualWork)
+		cutOff(p)
+		if r.run(time.Second); a.Replies[0].Outcome != want || a.Replies[0].Body != nil {
+			t.Errorf("the outcome is %d, and not %d", a.Replies[0].Outcome, want)
+		}
+	}
+}
+
+func TestALateReplySaysWhetherItsShardIsOverloaded(t *testing.T) {
+	for _, load := range []message.Load{message.Busy, message.Overloaded} {
+		r := warmRig()
+		r.processes[0].work, r.processes[0].pulse.Load, r.processes[1].dead = time.Minute, load, true
+		if reply, _ := r.ask(); reply.Outcome != Late || reply.Overloaded != (load == message.Overloaded) {
+			t.Errorf("with the load %d it gives %+v", load, reply)
+		}
 	}
 }
 

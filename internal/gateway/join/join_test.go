@@ -126,6 +126,14 @@ func TestWhichFailuresOfAShardCostOnlyItsOwnParts(t *testing.T) {
 	}
 }
 
+func TestOnlyALateReplyIsPutDownToTheAskersOwnShortageOfCPU(t *testing.T) {
+	for outcome, want := range map[gateway.Outcome]bool{gateway.Late: true, gateway.Unreached: false} {
+		if got := Overload(&gateway.Reply{Outcome: outcome}, true); (got != nil) != want {
+			t.Errorf("the outcome %d gives %v", outcome, got)
+		}
+	}
+}
+
 func TestHowManyRoundsAQueryTakesAndWhichWatermarkItGets(t *testing.T) {
 	s := newShards(4)
 	earliest := now.Add(-s.plan.Lag)

@@ -84,12 +84,6 @@ func onBehalfOf(who admit.Client) string {
 	return params.Encode()
 }
 
-// forDuty reports whether a call's path was made on behalf of a client on duty.
-func forDuty(path string) bool {
-	u, err := url.Parse(path)
-	return err == nil && u.Query().Get("duty") == "true"
-}
-
 func shortName(who admit.Client) string {
 	const longest = 500 // a User-Agent may fill the headers, and must not make a call too long
 	return who.Name[:min(len(who.Name), longest)]

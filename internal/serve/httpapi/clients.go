@@ -23,12 +23,12 @@ type clients struct {
 
 	mu      sync.Mutex
 	byIndex map[int]*client.Client
-	byShard map[int]*peerShard
+	byShard map[int]*client.Client
 	made    []*client.Client
 }
 
 func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err error) {
-	all := &clients{peers: p, config: config, epoch: epoch, token: config.Token, byIndex: map[int]*client.Client{}, byShard: map[int]*peerShard{}}
+	all := &clients{peers: p, config: config, epoch: epoch, token: config.Token, byIndex: map[int]*client.Client{}, byShard: map[int]*client.Client{}}
 	if p.identity != nil {
 		if all.token, err = p.identity.Token(epoch); err != nil {
 			return nil, err
@@ -47,7 +47,7 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 
 // poolSize shares the files among the pools, so that no crowd of wide requests can take those that the store needs.
 func (p *peers) poolSize() int {
-	const poolsEach, least, most = 3, 2, 1024 // a process has its own client, and its shard's two
+	const poolsEach, least, most = 2, 2, 1024 // a process has its own client, and its shard's
 	return min(max(p.files/(poolsEach*p.plan.Controls()), least), most)
 }
 
@@ -101,23 +101,14 @@ func (all *clients) process(index int) *client.Client {
 	return all.byIndex[index]
 }
 
-// shard returns the clients of another shard.
-func (all *clients) shard(shard int) *peerShard {
+// shard returns a client that asks whichever process of a shard answers.
+func (all *clients) shard(shard int) *client.Client {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.byShard[shard] != nil {
-		return all.byShard[shard]
+	if p := all.peers; all.byShard[shard] == nil {
+		all.byShard[shard] = all.dial(p.plan.Deadline+25*time.Millisecond, p.poolSize(), gateway.InOrder(p.plan, shard, p.site)...)
 	}
-	p := all.peers
-	processes, most := gateway.InOrder(p.plan, shard, p.site), p.poolSize()
-	other := &peerShard{patience: p.patience, crowdedFrom: most / 2, shortOfCPU: p.shortOfCPU}
-	patience := p.plan.Deadline + 25*time.Millisecond
-	other.client, other.spare = all.dial(patience, most, processes...), all.dial(patience, most, processes...)
-	for _, index := range processes {
-		other.replicas = append(other.replicas, all.process(index))
-	}
-	all.byShard[shard] = other
-	return other
+	return all.byShard[shard]
 }
 
 func (all *clients) close() {

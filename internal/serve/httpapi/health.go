@@ -33,6 +33,9 @@ func (s *Server) unready() error {
 	return err
 }
 
+// liveness serves GET /healthz. It takes no lock that a query could hold up.
+func (s *Server) liveness(c *call) error { return c.text("text/plain", "ok\n") }
+
 func (s *Server) readiness(c *call) error {
 	if err := s.describeReadiness(c.header()); err != nil {
 		return err

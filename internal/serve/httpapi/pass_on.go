@@ -135,7 +135,7 @@ func (s *Server) passToShard(c *call) (err error) {
 		}
 	}
 	shard := s.shardFor(c, body)
-	err = s.passOn(c, s.peers.clients().shard(shard).spare, body)
+	err = s.passOn(c, s.peers.clients().shard(shard), body)
 	unreached, failed := errors.AsType[unreachedError](err)
 	switch {
 	case !failed:

@@ -44,8 +44,6 @@ type peers struct {
 	states, gatewayStates *controlStates
 	failures              prometheus.Counter
 	log                   *slog.Logger
-	// shortOfCPU reports whether this process is.
-	shortOfCPU func() bool
 	// redialled, if set, is called when the clients have been made anew.
 	redialled func()
 
@@ -171,25 +169,18 @@ func (p *peers) addressOf(index int) string {
 // storageTrips is how many round trips to its storage nodes another shard may take over a call, beyond the patience.
 const storageTrips = 3
 
-// askShard posts in to whichever replica of another shard answers, and decodes the reply into out.
-func (p *peers) askShard(ctx context.Context, shard int, path string, patience time.Duration, in, out any) error {
-	other := p.clients().shard(shard)
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer time.AfterFunc(patience, func() {
-		if patience >= p.patience { // the call may wait for that shard's storage nodes, whose distance is known by now
-			select {
-			case <-time.After(storageTrips * other.roundTrip()):
-			case <-ctx.Done():
-			}
-		}
-		cancel(context.DeadlineExceeded)
-	}).Stop()
+// askShard posts in to whichever replica of another shard answers, and decodes the reply into out. It is for a change: reads go by the gateway's core.
+func (p *peers) askShard(ctx context.Context, shard int, path string, in, out any) error {
 	body, err := json.Marshal(in)
 	if err != nil {
 		return err
 	}
-	reply, err := other.post(ctx, path, body)
+	via := p.clients().shard(shard)
+	post := via.Do
+	if slices.Contains(shardOrders, callName(path)) {
+		post = via.DoAction
+	}
+	reply, err := post(ctx, http.MethodPost, path, body)
 	if err != nil {
 		p.failures.Inc()
 		p.log.Debug("shard did not answer", "shard", shard, "call", callName(path), "error", err)

@@ -195,7 +195,7 @@ func newServer(o Options, shard int, own ownShard) (*Server, error) {
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.lists.begin()
 	s.peers = newPeers(&s.Options, shard)
-	s.peers.shortOfCPU, s.peers.redialled = s.shedder.Shedding, s.fan.Redial
+	s.peers.redialled = s.fan.Redial
 	s.revisionSync = revisionSync{s.peers, o.Revisions, o.Wake}
 	o.Revisions.Watch(func(state *revision.State) {
 		if err := s.peers.redial(state); err != nil {

@@ -73,12 +73,6 @@ func (op shardCall[In, Out]) path(who admit.Client) string {
 	return shardPrefix + op.name + "?" + onBehalfOf(who)
 }
 
-// remote asks another shard's replicas.
-func (op shardCall[In, Out]) remote(ctx context.Context, p *peers, who admit.Client, shard int, patience time.Duration, in In) (out Out, err error) {
-	err = p.askShard(ctx, shard, op.path(who), patience, in, &out)
-	return out, err
-}
-
 // on runs the call on one shard: directly if that is this process's own, and otherwise at one of its
 // replicas.
 func (op shardCall[In, Out]) on(s *Server, c *call, shard int, patience time.Duration, in In) (Out, error) {
@@ -91,7 +85,10 @@ func (op shardCall[In, Out]) on(s *Server, c *call, shard int, patience time.Dur
 	if shard == s.shard {
 		return op.run(s, c, in)
 	}
-	out, err := op.remote(c.Context(), s.peers, c.client, shard, patience, in)
+	ctx, cancel := context.WithTimeout(c.Context(), patience+storageTrips*max(s.own.RoundTrip(), s.fan.RoundTrip()))
+	defer cancel()
+	var out Out
+	err := s.peers.askShard(ctx, shard, op.path(c.client), in, &out)
 	if p := asProblem(err); err != nil && (p == nil || p.Temporary() && p.Type != api.UnstoredProblem) {
 		outcome := "could do this"
 		if slices.Contains(shardOrders, op.name) {

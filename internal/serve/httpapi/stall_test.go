@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -77,13 +78,13 @@ func TestAnActionThatAnotherShardHasGivenUpNeverReachesAStalledProcess(t *testin
 			body, _ := io.ReadAll(r.Body)
 			got <- body
 		}))
-		shard := &peerShard{crowdedFrom: 1, client: must(client.New(client.Config{Servers: []string{stalled.URL}, Token: operatorToken})), patience: time.Hour}
-		_, err := shard.post(ctx, shardCall[int, int]{name: name}.path(admit.Client{}), []byte("{}"))
+		p := newWorld(t, 0, func(o *Options) { o.Controls = slices.Repeat([]string{stalled.URL}, 4) }).servers[0].peers
+		err := p.askShard(ctx, 1, shardCall[int, int]{name: name}.path(admit.Client{}), struct{}{}, nil)
 		close(resume)
 		if body := <-got; err == nil || len(body) > 0 {
 			t.Errorf("%s: the process finds %q, and the caller %v", name, body, err)
 		}
-		shard.client.Close()
+		p.clients().close()
 		stalled.Close()
 	}
 }

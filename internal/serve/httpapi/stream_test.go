@@ -324,7 +324,7 @@ func TestAnotherShardsStreamBeginsWithoutTheRowsThatARoundWillBring(t *testing.T
 	q.Above = nil
 	whole := w.follow(w.client(0), q)("a label", labelled).Answer
 	path := shardStreamPath + "?" + q.Values().Encode()
-	for e, err := range w.servers[0].peers.clients().shard(1).client.EventsAt(t.Context(), path) {
+	for e, err := range w.servers[0].peers.clients().shard(1).EventsAt(t.Context(), path) {
 		if err != nil { // it goes on trying
 			continue
 		}
