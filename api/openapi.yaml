@@ -1633,7 +1633,7 @@ components:
           type: array
           items: {type: string}
         stretches: {type: array, items: {type: string}, description: The named stretches that hold any of its `subregions`.}
-        asks: {type: string, description: "Opaque. It names the cells as they are listed. Copy it into an action's `shown`. A webhook's event lacks it."}
+        asks: {type: string, description: "Opaque. It names the cells as they are listed. Copy it into an action's `shown`."}
         partly_in: {type: array, items: {type: string}, description: Those of its `stretches` that hold only some of them.}
         km:
           description: The length of levee, if more is known than the subregions.

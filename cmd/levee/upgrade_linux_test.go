@@ -340,7 +340,7 @@ func TestAnInterruptedUpgradeStillGoesBack(t *testing.T) {
 	f.requireRelease("old")
 }
 
-// Release 0.5.0 takes any such flag for a new order.
+// The URL may be a secret.
 func TestTheNextProgramFindsNoWebhookInItsCommandLine(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)

@@ -33,7 +33,7 @@ type handover struct {
 	// API has the addresses of a single machine's control processes, and Gateways those of its gateways.
 	API, Gateways map[int]string `json:",omitempty"`
 	// Webhook is the one that the first program was given. It is taken out of the command line and the environment,
-	// where 0.5.0 would take it for a new order.
+	// since it may be a secret.
 	Webhook string `json:",omitempty"`
 }
 

@@ -71,7 +71,7 @@ type Cluster struct {
 	runningProgram string
 	// onProbation is set if an upgrade has brought this program, and no earlier start of it has ended.
 	onProbation bool
-	// webhookGiven is set if this start was given a webhook, or its service may have one.
+	// webhookGiven is set if this start was given a webhook.
 	webhookGiven bool
 	// webhookOrder names the start at which this machine was last given a webhook.
 	webhookOrder revision.WebhookOrder

@@ -26,22 +26,17 @@ const webhookOrderFile = "webhook-order.json"
 // keepWebhook saves a webhook that this start was given, or else takes up the one that was saved.
 func (c *Cluster) keepWebhook() error {
 	path, given := c.Directory().File(deploy.WebhookFile), c.options.Webhook
-	// Release 0.5.0 passes on no flag that was taken from it, so after an upgrade the service may have one all the same.
-	inherited := c.options.Succession != nil && c.options.Succession.Inherited
-	unknown := given == "" && inherited
-	c.webhookGiven = given != "" || unknown
+	c.webhookGiven = given != ""
 	var kept string
 	err := files.ReadChecked(path, &kept)
 	// A new directory cannot tell a changed flag from one that its service has had all along.
 	changed := given != kept && (err == nil || errors.Is(err, fs.ErrNotExist) && c.hasPast())
-	// Release 0.5.0 records no flag beside a setting, so one that comes from it may have stood all along.
-	unrecorded := inherited && err != nil
 	switch {
 	case c.Directory().Practice():
 		c.muted = true
 		c.notify("this is a copy for practice, so no alarm is posted to any webhook")
 		return nil
-	case c.Plan().Webhook() != nil && given == webhook.None && changed && !unrecorded:
+	case c.Plan().Webhook() != nil && given == webhook.None && changed:
 		c.muted = true
 		c.notify("no alarm is posted during this run; 'levee settings set webhook=%s' ends the webhook for good", webhook.None)
 		return nil
@@ -49,7 +44,7 @@ func (c *Cluster) keepWebhook() error {
 		if given != "" { // a service's old setting must not keep it from starting
 			c.notify("the webhook that was given is not used: this network's is the one from 'levee settings set'")
 		}
-		if unknown || err == nil && given == kept {
+		if err == nil && given == kept {
 			return nil
 		}
 		return files.RewriteChecked(path, given)

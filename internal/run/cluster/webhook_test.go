@@ -75,27 +75,6 @@ func TestOnlyNoneOverridesAWebhookThatIsASetting(t *testing.T) {
 	}
 }
 
-func TestAnUpgradeThatBringsNoFlagKeepsTheRecordOfAStandingNone(t *testing.T) {
-	sc := scenario.Default()
-	if err := sc.Resize(2); err != nil {
-		t.Fatal(err)
-	}
-	d, err := Create(t.TempDir(), sc, deploy.Options{})
-	if err == nil {
-		d.Plan, err = d.Plan.Amended(roster.Amendment{Edition: 1, Webhook: []byte("sealed")})
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	for i, o := range []Options{{Webhook: "none"}, {Succession: &Succession{Inherited: true}}, {Webhook: "none"}} {
-		c := &Cluster{options: o}
-		c.dir.Store(d)
-		if err := c.keepWebhook(); err != nil || c.muted {
-			t.Errorf("at start %d, muted is %t: %v", i, c.muted, err)
-		}
-	}
-}
-
 // mutedAfter reports whether any of some starts is muted, on a machine that has run beside a setting and has no record of a flag.
 func mutedAfter(t *testing.T, starts ...Options) (muted bool) {
 	t.Helper()
@@ -123,12 +102,6 @@ func mutedAfter(t *testing.T, starts ...Options) (muted bool) {
 		muted = muted || c.muted
 	}
 	return muted
-}
-
-func TestAnUpgradeRecordsAStandingNoneThat050DidNot(t *testing.T) {
-	if mutedAfter(t, Options{Webhook: "none", Succession: &Succession{Inherited: true}}, Options{Webhook: "none"}) {
-		t.Error("it is muted")
-	}
 }
 
 func TestKnownIssueAStandingNoneThat050DidNotRecordMutesAPlainStart(t *testing.T) {
