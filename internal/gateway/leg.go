@@ -32,9 +32,9 @@ type leg struct {
 	// reply is the best so far, and answered counts the replicas that have given one.
 	reply    Reply
 	answered int
-	// answeredAfter is how long after the request left the first came.
-	answeredAfter time.Duration
-	settled       bool
+	// answeredAfter is how long after the request left the first came, and answeredTrip is that replica's round trip to storage.
+	answeredAfter, answeredTrip time.Duration
+	settled                     bool
 }
 
 // attempt is a leg's question to one replica.
@@ -96,6 +96,8 @@ func (c *Core) callsFor(now steady.Time, l *leg, next *replica) bool {
 		return false
 	case next.rank() <= last.replica.rank() && next.quickerThan(last.replica, now, worthAskingLag):
 		return true
+	case next.rank() <= message.CutOff && next.quickerThan(last.replica, now, c.Deadline/2):
+		return true // a pulse that is so late may no longer be true
 	case last.head != nil, next.pulse.Load == message.Overloaded:
 		return false // asking twice would only add to the load that makes replies late
 	}
@@ -129,10 +131,16 @@ func (c *Core) isOverdue(now steady.Time, l *leg) bool {
 		return false
 	}
 	patience := c.patienceOf(l)
-	if l.reply.Outcome == Answered { // a second opinion gets as long as the first took, or as a dead storage node would
-		patience = l.answeredAfter + max(l.answeredAfter, c.Deadline+storageTrips*l.roundTrip()) + deadlineSlack
+	if l.reply.Outcome == Answered && isOfUse(&l.reply.Head) {
+		// A second opinion gets as long as the first took, or as a dead storage node would take the first replica.
+		patience = l.answeredAfter + max(l.answeredAfter, c.Deadline+storageTrips*l.answeredTrip) + deadlineSlack
 	}
 	return now.Sub(l.flight.sentAt) >= patience
+}
+
+// isOfUse reports whether a reply is likely to have nearly all that a better one would, though its replica doubts it.
+func isOfUse(head *message.Head) bool {
+	return head.Rank < message.CutOff && head.Doubts&api.MayLackRecords == 0
 }
 
 func (c *Core) ask(now steady.Time, l *leg, r *replica) {
@@ -213,7 +221,7 @@ func (c *Core) takeReply(now steady.Time, a *attempt) {
 	c.forget(a)
 	l, best := a.leg, &a.leg.reply
 	if l.answered++; l.answered == 1 {
-		l.answeredAfter = now.Sub(l.flight.sentAt)
+		l.answeredAfter, l.answeredTrip = now.Sub(l.flight.sentAt), a.replica.pulse.RoundTrip
 	}
 	if l.answered == 1 || cmp.Or(cmp.Compare(a.head.Rank, best.Head.Rank), cmp.Compare(a.head.Doubts, best.Head.Doubts)) < 0 {
 		best.Outcome, best.Problem = Answered, nil
