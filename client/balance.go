@@ -39,15 +39,10 @@ func (c *Client) noteLoad(s *server, h http.Header) {
 	}
 }
 
-// balanced is forReading for a query.
+// balanced is forReading for a query. While the replicas are busy, it begins with the one that has the fewest of this
+// client's requests. Ties go the same way each time, so a client that asks one thing at a time keeps to one replica.
 func (c *Client) balanced(subregions []int) []*server {
-	now := time.Now()
-	return c.quickerFirst(now, c.leastBusyFirst(now.UnixNano(), c.forReading(subregions)))
-}
-
-// leastBusyFirst begins with the replica that has the fewest of this client's requests, while the replicas are busy.
-// Ties go the same way each time, so a client that asks one thing at a time keeps to one replica.
-func (c *Client) leastBusyFirst(now int64, servers []*server) []*server {
+	servers, now := c.forReading(subregions), time.Now().UnixNano()
 	if now >= c.sharesUntil.Load() {
 		return servers
 	}

@@ -40,7 +40,6 @@ type server struct {
 	answers atomic.Uint64
 	// servedAt, in Unix nanoseconds, is for onlyBusy.
 	servedAt atomic.Int64
-	pace     pace
 	load
 	silence
 }
@@ -441,9 +440,6 @@ func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress)
 		defer release()
 	}
 	resp, err := c.send(n.traced(ctx, &httptrace.ClientTrace{Got1xxResponse: p.interim}), s.base, r)
-	if !r.stream && !r.slow && r.body == nil && r.flowing == nil {
-		s.pace.noteAttempt(time.Now(), time.Since(sent), err == nil)
-	}
 	if n.end(); err != nil {
 		return nil, err
 	}

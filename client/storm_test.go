@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -182,24 +181,6 @@ func TestServersThatAreAllSlowAreNotAskedManyTimesOver(t *testing.T) {
 		steadily(t, m.client(t), queries, 3)
 		if all := m.asked[0].Load() + m.asked[1].Load() + m.asked[2].Load() + m.asked[3].Load(); all > queries*6/5 {
 			t.Errorf("%d queries made %d requests", queries, all)
-		}
-	})
-}
-
-func TestSpreadQueriesAvoidAReplicaThatIsOnlyLate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const queries, late = 3000, 150 * time.Millisecond
-		m := &imitation{serve: func(server byte) (time.Duration, int) {
-			if server == 'a' {
-				return late, http.StatusOK
-			}
-			return 5 * time.Millisecond, http.StatusOK
-		}}
-		c := m.client(t)
-		c.spread = true
-		waits := steadily(t, c, queries, 3)
-		if slow := len(slices.DeleteFunc(waits, func(w time.Duration) bool { return w < late })); slow == 0 || slow > queries/100 {
-			t.Errorf("%d of %d queries waited for the late replica", slow, queries)
 		}
 	})
 }

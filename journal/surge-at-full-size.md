@@ -35,7 +35,8 @@ The tunnels took another half a core on each. Work that takes 0.7 ms on the one 
 | The national center | A fifth of each control process, with every list in full and each polling the node under its lock | Gateways and short forms. Lists that wait together share one look |
 | The crowd | A process had 5,500 connections and refused 1,600 requests a second. Garbage collection took a fifth of it, and handshakes 7%. 130 goroutines waited for the lock, and the ledger was 1.5 s behind | Only the shared looks |
 | Lost links | 0.8 core more at each flooded process, and 0.5 at dry ones. Every round of a stream, and every overview, builds each gap anew | See below |
-| One replica on a fraction of its CPU | Its shard's median wait was 220 ms, and the next shard's 50. It passed its health checks, so clients kept sending it half of their queries | The Go client now keeps each server's pace, and asks a twin that is twice as quick |
+| One replica on a fraction of its CPU | Its shard's median wait was 220 ms, and the next shard's 50. It passed its health checks, so clients kept sending it half of their queries | Such a process now says that it is starved, and hands the lead to its twin |
 
-The client's first version also tried a twin whose pace it did not know, and counted a hedge that it gave up as a quick reply. Both made it ask more when all servers were slow, and two tests caught that.
+I first had the client keep each server's pace, and ask a twin that was twice as quick (the commit "Send queries to a replica's twin while that is much quicker"). It worked in a model, but moved no lead, and helped no client that had not tried the twin. So it went.
+Its first version also tried a twin whose pace it did not know, and counted a hedge that it gave up as a quick reply. Both made it ask more when all servers were slow, and two tests caught that.
 I wrote a second signal for the shedder, from how far the ledger is behind, and dropped it unmeasured: it would also refuse viewers after a repair, which they do not cause.
