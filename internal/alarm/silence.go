@@ -155,6 +155,17 @@ func (f *Finding) Locate(plan *roster.Plan, s int, unheard []api.Sensor) {
 	}
 }
 
+// FarOutnumberedBy reports whether so many silent sensors are half as many again as an open silence's cells can have counted.
+func (e *Episode) FarOutnumberedBy(silent int) bool {
+	counted := 0
+	for place, step := range e.OpenCells("", 0).Open() {
+		if place != cell.Whole {
+			counted += int(step+1) * patchSensors
+		}
+	}
+	return markedlyHigher(silent, max(counted, e.Events[0].Size))
+}
+
 // Along returns the length of subregion s.
 func Along(plan *roster.Plan, s int) (km api.KMRange) {
 	km.From, _ = plan.CellKM(s, 0)

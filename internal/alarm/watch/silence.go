@@ -124,8 +124,9 @@ func (w *Watcher) WatchSilence(s int) {
 
 // settledAmong returns those of a subregion's lost sensors that count towards its cells. Behind a failing path the living come and
 // go all the time, so there an open alarm counts only those that stay unheard for longer than relays take to recover.
+// A loss that is far larger than its cells have shown counts at once.
 func (w *Watcher) settledAmong(sub *watched.Subregion, lost []api.Sensor, path *passages) []api.Sensor {
-	if path.ownClear || sub.Alarms.Standing(api.Silence, "") == nil {
+	if open := sub.Alarms.Standing(api.Silence, ""); path.ownClear || open == nil || open.FarOutnumberedBy(len(lost)) {
 		return lost
 	}
 	until := w.plan.WatermarkAt(w.clock.Date()).Add(-relayRecovery).Stamp()
