@@ -1,5 +1,7 @@
 # One rule for asking again
 
+[Cells](cells.md) replaced this rule in 0.7.0.
+
 ## The problem
 
 An acknowledgement lasted until one of 14 tests found something new. Most were written twice, for fresh readings and for a backlog, and the monitor kept six maps of volatile state for them.

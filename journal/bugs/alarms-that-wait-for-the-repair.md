@@ -33,4 +33,4 @@ They asked 50 to 160 s after they began. Of the two that did not, one was among 
 
 **Still open.** A second boil that adds under half, or lies in a flood, or has few sensors just then, is within what chance and crowded trains do to the number.
 
-**Tests.** `TestASecondBoilAsksAmongCarriedReadings`, `TestKnownIssueASmallerSecondBoilIsLostAmongCarriedReadings`.
+**Tests.** `TestASecondBoilAsksAmongCarriedReadings`, `TestKnownIssueASmallerSecondBoilIsLostAmongCarriedReadings`. Both went with that rule, when [cells](../cells.md) replaced it.

@@ -6,4 +6,7 @@ Open. A model that read the README found it among the limits, with no test. No p
 
 **Tried.** [Each alarm was made smaller](../alarms-at-any-age.md). That bounds nothing.
 
+**Weighed, and not built.** Old alarms could leave memory, and be read back from the office log when something needs them. But a start, a backup, a list with no limit and a late record each need them all, so the peak would stay, and a machine is sized for its peak.
+A true bound needs tables on disk for closed alarms and for actions, with their counts, and a start that passes over both. Sealing, late judging and the withdrawal of a revoked token's actions would have to read those tables too.
+
 **Test.** `TestKnownIssueEveryPastAlarmStaysInMemory`.
