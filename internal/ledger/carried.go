@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/observed"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/report"
@@ -177,7 +178,7 @@ func (t *partBuilder) listCarried(d *carriedEntry) {
 	}
 	t.countWitnessed(d.Slot, true)
 	t.carried = append(t.carried, d.Slot)
-	t.answer.Gaps = append(t.answer.Gaps, api.Gap{Sensor: sensor, Subregion: d.Subregion, From: at, To: at, Band: band, KM: km,
+	t.answer.Gaps = append(excerpt.GrowGaps(t.answer.Gaps, 1), api.Gap{Sensor: sensor, Subregion: d.Subregion, From: at, To: at, Band: band, KM: km,
 		Cause: api.Undetermined, Reason: reasonCarried})
 }
 

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 )
@@ -14,6 +16,8 @@ import (
 type carriedList struct {
 	basis   carriedBasis
 	entries []carriedEntry
+	// disputed says that some entry is.
+	disputed bool
 }
 
 // carriedBasis has the counts of the changes that end all a subregion's lists. A new digest ends only its period's.
@@ -32,14 +36,14 @@ func (l *Ledger) shows(d *report.Digest) bool {
 	return l.adds(d) && (!l.concerns(d.Slot) || l.Owes(d.Slot))
 }
 
-// listOf returns the entries of one of the part's own pages, which has those digests.
-func (t *partBuilder) listOf(period roster.Period, digests []report.Digest) []carriedEntry {
-	l, s := t.ledger, t.part.Subregion
+// listOf returns the list of a subregion's page, which has those digests.
+func (t *partBuilder) listOf(s int, period roster.Period, digests []report.Digest) *carriedList {
+	l := t.ledger
 	kept := l.subregion(s).carried.held[period].lists
 	basis := carriedBasis{l.mu.epoch, l.viewsOf(s, t.Kind).changes}
 	if kept != nil {
 		if list := kept[t.Kind].Load(); list != nil && list.basis == basis {
-			return list.entries
+			return list
 		}
 	}
 	entries := make([]carriedEntry, 0, len(digests))
@@ -48,14 +52,15 @@ func (t *partBuilder) listOf(period roster.Period, digests []report.Digest) []ca
 			entries = append(entries, carriedEntry{d.Claim, l.plan.TimeOf(d.Slot), unplaced, l.heardOf(d.Slot) || len(l.carriedVersions(d.Slot)) > 1})
 		}
 	}
+	list := &carriedList{basis, entries, slices.ContainsFunc(entries, func(e carriedEntry) bool { return e.disputed })}
 	if kept != nil {
 		places := locator{Ledger: l}
 		for i := range entries {
 			entries[i].km = places.lastKnown(entries[i].Slot)
 		}
-		kept[t.Kind].Store(&carriedList{basis, entries})
+		kept[t.Kind].Store(list)
 	}
-	return entries
+	return list
 }
 
 // endLists must follow the entry of a carried digest, which may dispute one next door.
@@ -78,9 +83,9 @@ func (t *partBuilder) eachCarriedNear(from, to roster.Time, visit func(*carriedE
 		for period, digests := range l.carriedIn(near, run{max(l.floor, l.plan.PeriodAt(from)), l.plan.PeriodAt(to)}) {
 			var entries []carriedEntry
 			if near == s {
-				entries = t.listOf(period, digests)
+				entries = t.listOf(s, period, digests).entries
 			} else {
-				entries = t.disputing(period, digests)
+				entries = t.disputing(near, period, digests)
 			}
 			for i := range entries {
 				if e := &entries[i]; from < e.taken && e.taken <= to && t.Filter.Wants(e.Sensor) {
@@ -92,9 +97,12 @@ func (t *partBuilder) eachCarriedNear(from, to roster.Time, visit func(*carriedE
 }
 
 // disputing returns those of another subregion's digests whose slots have a logged version in the part.
-func (t *partBuilder) disputing(period roster.Period, digests []report.Digest) (entries []carriedEntry) {
+func (t *partBuilder) disputing(near int, period roster.Period, digests []report.Digest) (entries []carriedEntry) {
 	l, s := t.ledger, t.part.Subregion
 	if l.subregion(s).pages[period] == nil && l.neverPaged(s, period) {
+		return nil
+	}
+	if held := l.subregion(near).carried.held[period].lists != nil; held && !t.listOf(near, period, digests).disputed {
 		return nil
 	}
 	pages := locator{Ledger: l}

@@ -69,6 +69,8 @@ type Ledger struct {
 	views [][roster.Kinds]views
 	// floor is the first period that has not expired. It never falls.
 	floor roster.Period
+	// recentFrom is the first period whose pages were read at the start, and have stayed in memory.
+	recentFrom roster.Period
 	// kept has the expired fixes that still bear on a silence.
 	kept map[roster.SensorID][]fix
 	// recorded has each sensor's places that are on record, in order. The office logs hold them, and no checkpoint.
@@ -170,6 +172,7 @@ type saved struct {
 func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Authority, owned roster.Span) (*Ledger, error) {
 	l := &Ledger{plan: plan, disk: d, ring: authority.Ring(), recorded: map[roster.SensorID][]fix{},
 		owned: owned, homes: plan.Widen(owned, plan.Reach), paged: plan.Widen(owned, 2*plan.Reach)}
+	l.recentFrom = l.firstRecent(now)
 	l.changes.Store(new(query.Changes))
 	for i := range l.tagRings {
 		l.tagRings[i].Ring = authority.Ring()
@@ -282,6 +285,7 @@ func (l *Ledger) Checkpoint(now roster.Time, changes ...disk.Change) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	oldest, newest := l.firstRecent(now), l.Ceiling(now)
+	l.recentFrom = max(l.recentFrom, oldest)
 	for i := range l.subregions {
 		maps.DeleteFunc(l.subregions[i].pages, func(p roster.Period, _ *page) bool { return p < oldest || p > newest })
 		l.subregions[i].carried.saved(oldest)

@@ -10,7 +10,6 @@ import (
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/query"
-	"example.com/levee/internal/platform/piecewise"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -98,7 +97,7 @@ func (l *Ledger) takeBuilder(a *api.Answer, shared *excerpt.List, q *query.Query
 }
 
 func (t *partBuilder) putBack() {
-	*t = partBuilder{ahead: prefetcher{batch: t.ahead.batch}, found: t.found,
+	*t = partBuilder{ahead: prefetcher{batch: t.ahead.batch}, found: t.found, carried: t.carried[:0],
 		silentGaps: silentGaps{silent: t.silent[:0], cutRoom: t.cutRoom}, excused: t.excused[:0], naming: naming{witnessed: t.witnessed[:0], named: t.named[:0], open: t.open[:0], closed: t.closed}}
 	partBuilders.Put(t)
 }
@@ -119,6 +118,7 @@ func (t *partBuilder) finish() {
 	for i := t.firstGap + 1; i < len(a.Gaps); i++ {
 		if a.Gaps[i-1].From > a.Gaps[i].From {
 			slices.SortStableFunc(a.Gaps[t.firstGap:], func(a, b api.Gap) int { return cmp.Compare(a.From, b.From) })
+			break
 		}
 	}
 	t.listSilences(t.firstGap)
@@ -402,6 +402,6 @@ func (t *partBuilder) readNote(n *note, taken roster.Time, recovered bool, kept 
 			gap.Value = new(n.Value.Float())
 		}
 		gap.Cause, gap.Reason = t.cause(n, taken)
-		t.answer.Gaps = append(piecewise.Grow(t.answer.Gaps, 1), gap)
+		t.answer.Gaps = append(excerpt.GrowGaps(t.answer.Gaps, 1), gap)
 	}
 }

@@ -25,6 +25,9 @@ func (l *Ledger) readPages(from source, periods run, visit func(roster.Period, *
 	var stored *storedChunk
 	for period := periods.First; period <= periods.Last; period++ {
 		p := sub.pages[period]
+		if p == nil && period >= l.recentFrom && l.neverPaged(s, period) {
+			p = &emptyPage
+		}
 		if p == nil && !sub.hasPage(period) {
 			p = l.history.onePage(s, period)
 		}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"example.com/levee/api"
@@ -176,10 +177,29 @@ func (t *partBuilder) carriedInOrder() []excerpt.Silence {
 	}
 	t.ordered = slices.Grow(t.ordered[:0], len(t.carried))
 	slots := t.ordered[:len(t.carried)]
-	for i, slot := range t.carried {
-		slots[i] = excerpt.Silence{Sensor: int32(slot.Sensor), Phase: t.phaseOf(slot.Sensor), First: slot.Period}
+	// Phases are spread evenly, and each sensor's slots are in order already. So dealing them out by phase leaves little to sort.
+	buckets := 1 << bits.Len(uint(len(slots)))
+	shift := max(0, bits.Len64(uint64(t.ledger.plan.Period.Milliseconds()))-bits.Len(uint(len(slots))))
+	t.ends = append(t.ends[:0], make([]int32, buckets+1)...)
+	for _, slot := range t.carried {
+		t.ends[t.phaseOf(slot.Sensor)>>shift+1]++
 	}
-	slices.SortFunc(slots, compareSilences)
+	for i := range buckets {
+		t.ends[i+1] += t.ends[i]
+	}
+	for _, slot := range t.carried {
+		phase := t.phaseOf(slot.Sensor)
+		end := &t.ends[phase>>shift]
+		slots[*end] = excerpt.Silence{Sensor: int32(slot.Sensor), Phase: phase, First: slot.Period}
+		*end++
+	}
+	var first int32
+	for _, end := range t.ends {
+		if end > first+1 {
+			slices.SortFunc(slots[first:end], compareSilences)
+		}
+		first = end
+	}
 	return slots
 }
 

@@ -208,9 +208,11 @@ var unpacked = sync.Pool{New: func() any { return new(api.Answer) }}
 func (x *joining) unpack(share query.ShardSplit, body []byte) error {
 	const mostToKeep = 256 << 10
 	parts := unpacked.Get().(*api.Answer)
-	if len(body) <= mostToKeep {
-		defer unpacked.Put(parts)
-	}
+	defer func() {
+		if parts.Gaps = excerpt.FreeGaps(parts.Gaps); len(body) <= mostToKeep {
+			unpacked.Put(parts)
+		}
+	}()
 	runs, err := readPacked(body, parts)
 	if err != nil {
 		return err

@@ -47,6 +47,20 @@ type packer struct {
 	at int
 	// texts are those that have been given in full.
 	texts []string
+	// numbers and bands are room for those that entries point to, so that they need no allocation each.
+	numbers []float64
+	bands   []api.Band
+}
+
+// takeOne returns the next item of some room, which it renews as needed.
+func takeOne[T any](room *[]T) *T {
+	const atOnce = 64
+	if len(*room) == 0 {
+		*room = make([]T, atOnce)
+	}
+	item := &(*room)[0]
+	*room = (*room)[1:]
+	return item
 }
 
 func (p *packer) answer(a *api.Answer) {
@@ -68,7 +82,8 @@ func (p *packer) answer(a *api.Answer) {
 			packStep(p, count, 0)
 		}
 	})
-	packList(p, &a.Gaps, p.gap)
+	p.texts = p.texts[:0] // in an outage each part has a reason of its own, and those would leave no place for the gaps'
+	packListIn(p, &a.Gaps, excerpt.GrowGaps, p.gap)
 	packList(p, &a.Pending, func(e, last *api.Pending) {
 		packStep(p, &e.Sensor, last.Sensor)
 		packStep(p, &e.Subregion, last.Subregion)
@@ -115,7 +130,7 @@ func (p *packer) gap(g, last *api.Gap) {
 	banded := g.Band != nil
 	if p.flags(&banded, &g.Recovered, &g.OutOfRange); banded {
 		if p.reads {
-			g.Band = new(api.Band)
+			g.Band = takeOne(&p.bands)
 		}
 		p.optional(&g.Band[0], &g.Band[1])
 	}
@@ -158,9 +173,14 @@ func packStep[T ~int | ~int64](p *packer, n *T, from T) {
 }
 
 func packList[T any](p *packer, list *[]T, each func(item, last *T)) {
+	packListIn(p, list, piecewise.Grow, each)
+}
+
+// packListIn is packList for a list that gets its room from grow.
+func packListIn[T any](p *packer, list *[]T, grow func([]T, int) []T, each func(item, last *T)) {
 	if n := p.length(len(*list)); p.reads {
-		clear((*list)[:min(n, cap(*list))]) // new room is clear already
-		*list = piecewise.Grow((*list)[:0], n)[:n]
+		*list = grow((*list)[:0], n)[:n]
+		clear(*list)
 	}
 	var last *T
 	for i := range *list {
@@ -188,7 +208,10 @@ func packText[T ~string](p *packer, text *T) {
 	found := string(*text)
 	switch i := p.number(int64(slices.Index(p.texts, found))); {
 	case i < 0:
-		if found = string(p.bytes([]byte(found))); len(p.texts) < mostTexts {
+		if b := p.bytes([]byte(found)); p.reads {
+			found = string(b)
+		}
+		if len(p.texts) < mostTexts {
 			p.texts = append(p.texts, found)
 		}
 	case i < int64(len(p.texts)):
@@ -223,7 +246,7 @@ func (p *packer) optional(numbers ...**float64) {
 		given := *x != nil
 		if p.flags(&given); given {
 			if p.reads {
-				*x = new(float64)
+				*x = takeOne(&p.numbers)
 			}
 			p.decimal(*x, finest)
 		}

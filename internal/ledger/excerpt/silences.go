@@ -49,7 +49,7 @@ func (s *Silences) Gap(c Cut) api.Gap {
 // MergeInto puts some cuts among an answer's gaps.
 func (s *Silences) MergeInto(a *api.Answer, cuts []Cut) {
 	own := len(a.Gaps)
-	a.Gaps = slices.Grow(a.Gaps, len(cuts))[:own+len(cuts)]
+	a.Gaps = GrowGaps(a.Gaps, len(cuts))[:own+len(cuts)]
 	s.merge(a.Gaps, own, cuts)
 }
 
@@ -168,7 +168,7 @@ func (l *List) MoveSilencesTo(a *api.Answer) {
 		return
 	}
 	own := len(a.Gaps)
-	a.Gaps = slices.Grow(a.Gaps, len(l.cuts))[:own+len(l.cuts)]
+	a.Gaps = GrowGaps(a.Gaps, len(l.cuts))[:own+len(l.cuts)]
 	for i, s := range slices.Backward(l.silences) {
 		first := 0
 		if i > 0 {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/platform/piecewise"
 	"example.com/levee/internal/proto/roster"
 )
@@ -39,7 +40,7 @@ func StartedAfter(plan *roster.Plan, subregion int, from roster.Time) api.Time {
 func Append(whole, more *api.Answer) {
 	whole.Label = whole.Label.Worse(more.Label)
 	whole.Subregions = append(whole.Subregions, more.Subregions...)
-	whole.Gaps = piecewise.Append(whole.Gaps, more.Gaps)
+	whole.Gaps = piecewise.Append(excerpt.GrowGaps(whole.Gaps, len(more.Gaps)), more.Gaps)
 	whole.Pending = append(whole.Pending, more.Pending...)
 	whole.Readings = piecewise.Append(whole.Readings, more.Readings)
 	whole.Counted = piecewise.Append(whole.Counted, more.Counted)

@@ -30,7 +30,7 @@ func reconcile(period api.Time, a *api.Answer, shared *excerpt.List) {
 		return
 	}
 	shared.MoveSilencesTo(a)
-	gaps, ended := make([]api.Gap, 0, len(a.Gaps)), map[int]int{}
+	gaps, ended := excerpt.GrowGaps([]api.Gap{}, len(a.Gaps)), map[int]int{}
 	for _, g := range a.Gaps {
 		for g.Band == nil && g.From <= g.To && overlaps(delivered, g.Sensor, g.From, g.To) {
 			heard, before := runsFrom(delivered, g.Sensor, g.From)[0], g

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/sheet"
 )
 
@@ -25,7 +26,7 @@ var spareLists = sync.Pool{New: func() any { return new(api.Answer) }}
 func standingOf(a *api.Answer, choice *sheet.Choice) (s standing) {
 	room := spareLists.Get().(*api.Answer)
 	s.Answer = *a
-	s.Subregions, s.Gaps = refill(room.Subregions, a.Subregions), refill(room.Gaps, a.Gaps)
+	s.Subregions, s.Gaps = refill(room.Subregions, a.Subregions), append(excerpt.GrowGaps(emptied(room.Gaps), len(a.Gaps)), a.Gaps...)
 	s.Pending, s.Readings = refill(room.Pending, a.Pending), refill(room.Readings, a.Readings)
 	s.Sort()
 	s.Counted, s.Sheets, s.cursor = nil, nil, sheet.Cursor{Choice: choice, Sheets: a.Sheets, From: a.From, To: a.To}
@@ -45,7 +46,7 @@ func refill[T any](room, list []T) []T {
 
 // release gives up the room of its lists.
 func (s *standing) release() {
-	spareLists.Put(&api.Answer{Subregions: s.Subregions, Gaps: s.Gaps, Pending: s.Pending, Readings: s.Readings})
+	spareLists.Put(&api.Answer{Subregions: s.Subregions, Gaps: excerpt.FreeGaps(s.Gaps), Pending: s.Pending, Readings: s.Readings})
 }
 
 // changeFor is api.Answer.ChangeFor.

@@ -155,7 +155,7 @@ func emptyAnswer(q *query.Query) *api.Answer { return q.EmptyAnswerIn(answers.Ge
 
 // recycle keeps an answer's memory for the next, unless it is unusually large.
 func recycle(a *api.Answer) {
-	if footprint(a) <= 1<<20 {
+	if a.Gaps = excerpt.FreeGaps(a.Gaps); footprint(a) <= 1<<20 {
 		answers.Put(a)
 	}
 }
