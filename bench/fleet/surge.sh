@@ -4,6 +4,7 @@
 # file, which plays the national center and measures the floors.
 #
 #   surge.sh play      run the share and the loads, until the surge has ended
+#   surge.sh gather    then copy what the checks need. After that, only CENTER and the machines with sensors are needed
 #   surge.sh check     then check the staff's answers and the center's, each in this machine's subregions
 #   surge.sh report    then, on CENTER, print both verdicts and where the time went
 #
@@ -23,14 +24,15 @@ zone() {
 	echo "$(((place - 1) * width))-$((place * width - 1))"
 }
 
-load() { "$steps" load "$1" $begin --for $((end - begin))s --seed "$RANDOM" --only "$1" "${@:2}" >"$results/$1.load" 2>"$WORK/$1.log"; }
+load() { "$steps" load "$1" $begin --for $((end - (begin > EPOCHSECONDS ? begin : EPOCHSECONDS)))s --seed "$RANDOM" --only "$1" "${@:2}" >"$results/$1.load" 2>"$WORK/$1.log"; }
 
 play() {
 	mkdir -p "$results"
 	if [ "$HOST" = "$CENTER" ]; then
 		"$steps" publish
+		# The floors end before a shard is lost.
 		# shellcheck disable=SC2046
-		"$steps" floor $height $((end - height))s $(hosts_with storage) >"$results/floors" 2>&1 &
+		"$steps" floor $height $(((end - height) * 2 / 3))s $(hosts_with storage) >"$results/floors" 2>&1 &
 		load center
 		wait $!
 		return
@@ -44,12 +46,20 @@ play() {
 	fi
 }
 
+# shellcheck disable=SC2046
+gather() {
+	local servers='storage|control|standby|gateway'
+	if [ "$HOST" = "$CENTER" ]; then
+		"$steps" gather-results $(hosts_with $servers)
+	elif zone >/dev/null; then
+		"$steps" gather $(hosts_with $servers) "$CENTER"
+		mv "$WORK/gathered/$CENTER" "$WORK/center"
+	fi
+}
+
 check() {
 	local span
 	span=$(zone) || return 0
-	# shellcheck disable=SC2046
-	"$steps" gather $(hosts_with 'storage|control|standby|gateway') "$CENTER"
-	mv "$WORK/gathered/$CENTER" "$WORK/center"
 	"$steps" check "$span" "$WORK/public" --skew "${SKEW:-100ms}" >"$results/staff.json" 2>"$results/staff.log" &
 	"$steps" check "$span" "$WORK/center" --skew "${SKEW:-100ms}" >"$results/center.json" 2>"$results/center.log" &
 	wait # the report tells of any broken promise
@@ -57,7 +67,7 @@ check() {
 
 report() {
 	# shellcheck disable=SC2046
-	"$steps" gather-results $(hosts_with .)
+	"$steps" gather-results $(hosts_with sensors)
 	for asker in staff center; do
 		echo "== $asker"
 		"$levee" check --merge "$WORK"/gathered/*/results/$asker.json || true
