@@ -274,6 +274,18 @@ func TestAProcessThatHasJustRestartedIsAskedAtOnce(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatLeavesThePlanIsForgottenOnceNoRequestMayAskIt(t *testing.T) {
+	r := warmRig()
+	r.processes[0].hung, r.processes[1].work = true, time.Minute
+	a := r.begin(requestFor(0))
+	r.core.Replicas = func(int) []int { return []int{1} }
+	r.run(deadline)
+	r.processes[0].hung = false
+	if r.run(time.Minute); a.Result == nil || r.processes[0].link != nil || len(r.core.Reach(r.now).States) != 1 {
+		t.Errorf("the result is %+v, and the core knows %+v", a.Result, r.core.Reach(r.now))
+	}
+}
+
 func TestAGatewayThatWasPausedBlamesNoShard(t *testing.T) {
 	r := warmRig()
 	a := r.begin(requestFor(0))

@@ -53,7 +53,7 @@ func (c *Core) advance(now steady.Time, l *leg) {
 		return
 	}
 	for _, r := range l.replicas {
-		if r.contact != broken {
+		if r.contact != broken && r.pulse.Rank != message.Asleep {
 			c.watch(now, r, watchBusyEvery)
 		}
 	}

@@ -108,7 +108,7 @@ func (c *Core) watch(now steady.Time, r *replica, every time.Duration) {
 
 // lookAfter finds a replica silent, gives up a link that has been so for long, and asks for the next pulse.
 func (c *Core) lookAfter(now steady.Time, r *replica) {
-	if !slices.Contains(c.Replicas(r.shard), r.index) || c.isUnwanted(now, r) { // the first, if the plan no longer has it
+	if c.isUnwanted(now, r) {
 		c.hangUp(now, r)
 		c.replicas[r.index] = nil
 		return
@@ -130,10 +130,15 @@ func (c *Core) lookAfter(now steady.Time, r *replica) {
 	}
 }
 
-// isUnwanted reports whether a replica's shard has not been asked for long. So one wide report does not leave a shard linked to all.
+// isUnwanted reports whether a replica can be forgotten: the plan no longer has it, or its shard has not been asked for long. So one wide report
+// does not leave a shard linked to all. None is forgotten while a request may still ask it.
 func (c *Core) isUnwanted(now steady.Time, r *replica) bool {
-	asks := func(l *leg) bool { return l.reply.Shard == r.shard }
-	return !r.followed && now.Sub(r.wantedAt) >= unwantedAfter && !slices.ContainsFunc(c.flights, func(f *flight) bool { return slices.ContainsFunc(f.legs, asks) })
+	idle := !r.followed && now.Sub(r.wantedAt) >= unwantedAfter
+	if !idle && slices.Contains(c.Replicas(r.shard), r.index) {
+		return false
+	}
+	mayAsk := func(l *leg) bool { return slices.Contains(l.replicas, r) }
+	return !slices.ContainsFunc(c.flights, func(f *flight) bool { return slices.ContainsFunc(f.legs, mayAsk) })
 }
 
 func (c *Core) hangUp(now steady.Time, r *replica) {

@@ -11,6 +11,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/gateway/join"
+	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/serve/admit"
 )
@@ -71,6 +72,9 @@ func (s *Server) answerQuestion(c *call, q *message.Question, reply func(message
 	answer, known := s.questions[q.Kind]
 	if !known {
 		return problem(http.StatusNotFound, "control %d knows no question of the kind %q", s.Index, q.Kind)
+	}
+	if q.Kind != join.AnswerKind && q.Kind != join.OfferKind { // an answer goes by its cost
+		bell.LongWork()
 	}
 	r := route{method: http.MethodPost, path: c.URL.Path, ledger: true}
 	if s.tooEarlyFor(r) {
