@@ -114,6 +114,23 @@ type Answer struct {
 	Latest [][]byte `json:"-"`
 	// Sheets is too: the rows of a stream's round that are not among Readings, packed and shared.
 	Sheets []unique.Handle[string] `json:"-"`
+	// Unlisted is too.
+	Unlisted Unlisted `json:"-"`
+}
+
+// Unlisted sums up the gaps and pending entries that shards have counted instead of listing them.
+type Unlisted struct {
+	// Parts has those with any, in order.
+	Parts []PartEntries
+	// Totals is what their sensors add to the Totals: the silent slots, less any others that were counted twice.
+	Totals Totals
+	// Newest is the last time of any gap.
+	Newest Time
+}
+
+// PartEntries counts a part's gaps and pending entries, as a Summary does.
+type PartEntries struct {
+	Subregion, Gaps, Banded, Recovered, Pending int
 }
 
 // Tally sums up the rows that a part has counted instead of listing them.

@@ -23,7 +23,7 @@ func BenchmarkOutage(b *testing.B) {
 			b.ReportAllocs()
 			for bytes = 0; b.Loop(); {
 				ask()
-				gaps, a.Gaps = len(a.Gaps), excerpt.FreeGaps(a.Gaps)
+				a.Gaps = excerpt.FreeGaps(a.Gaps)
 				b.StopTimer()
 				o.Pass(15 * time.Millisecond)
 				b.StartTimer()
@@ -39,6 +39,8 @@ func BenchmarkOutage(b *testing.B) {
 		for _, s := range q.Subregions {
 			_, _ = o.CountPart(a, q, s, sound, func() error { return nil })
 		}
+		gaps = len(a.Gaps)
+		query.Unlist(o.Plan(), &q, a)
 		bytes = len(join.AppendPacked(nil, a, nil))
 	})
 	feed := query.Feed{Choice: new(o.Alarming()).Choice(o.Plan())}
@@ -51,6 +53,7 @@ func BenchmarkOutage(b *testing.B) {
 			o.AppendPart(a, q, s, sound)
 		}
 		query.ConcludeRound(o.Plan(), api.Query{}, a, false)
+		gaps = len(a.Gaps)
 		feed.Confirm(feed.Begin(), a)
 	})
 }

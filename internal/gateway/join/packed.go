@@ -78,9 +78,7 @@ func (p *packer) answer(a *api.Answer) {
 		packStep(p, &part.Started, last.Started)
 		packText(p, &part.Label)
 		packText(p, &part.Reason)
-		for _, count := range [...]*int{&part.Expected, &part.Delivered, &part.WitnessedOnly, &part.Silent, &part.OutOfRange, &part.Retired} {
-			packStep(p, count, 0)
-		}
+		p.counts(&part.Expected, &part.Delivered, &part.WitnessedOnly, &part.Silent, &part.OutOfRange, &part.Retired)
 	})
 	p.texts = p.texts[:0] // in an outage each part has a reason of its own, and those would leave no place for the gaps'
 	packListIn(p, &a.Gaps, excerpt.GrowGaps, p.gap)
@@ -103,6 +101,7 @@ func (p *packer) answer(a *api.Answer) {
 		p.decimal(&t.Lowest, 10)
 		p.decimal(&t.Highest, 10)
 	})
+	p.unlisted(&a.Unlisted)
 	packList(p, &a.Latest, func(found, _ *[]byte) {
 		if b := p.bytes(*found); p.reads {
 			*found = slices.Clone(b)
@@ -116,6 +115,22 @@ func (p *packer) answer(a *api.Answer) {
 			p.buf = append(p.buf, sheet.Value()...)
 		}
 	})
+}
+
+func (p *packer) unlisted(u *api.Unlisted) {
+	packList(p, &u.Parts, func(n, last *api.PartEntries) {
+		packStep(p, &n.Subregion, last.Subregion)
+		p.counts(&n.Gaps, &n.Banded, &n.Recovered, &n.Pending)
+	})
+	t := &u.Totals
+	p.counts(&t.Expected, &t.Delivered, &t.WitnessedOnly, &t.Silent, &t.OutOfRange)
+	packStep(p, &u.Newest, 0)
+}
+
+func (p *packer) counts(all ...*int) {
+	for _, count := range all {
+		packStep(p, count, 0)
+	}
 }
 
 func (p *packer) gap(g, last *api.Gap) {

@@ -22,11 +22,8 @@ func Merge(plan *roster.Plan, q *query.Query, a *api.Answer) (*api.Latest, error
 	scale := &plan.Scales[q.Kind]
 	m := merger{plan, scale, &api.Latest{Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Started: a.Started, Heading: a.Heading,
 		Limits: scale.Normal.Limits(), Subregions: make([]api.LatestPart, len(a.Subregions)), Places: []api.Place{}, Gaps: a.Gaps, Pending: a.Pending}}
-	for i, p := range a.Subregions {
-		m.Subregions[i].Part = p
-	}
-	for i := range a.Gaps {
-		m.part(a.Gaps[i].Subregion).Gaps++
+	for i, counts := range query.EntryCounts(a) {
+		m.Subregions[i].Part, m.Subregions[i].Gaps = a.Subregions[i], counts.Gaps
 	}
 	for i := range whole.Places {
 		p := &whole.Places[i]

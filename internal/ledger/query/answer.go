@@ -47,15 +47,11 @@ func Append(whole, more *api.Answer) {
 	whole.Tallies = append(whole.Tallies, more.Tallies...)
 	whole.Latest = append(whole.Latest, more.Latest...)
 	whole.Sheets = append(whole.Sheets, more.Sheets...)
+	appendUnlisted(&whole.Unlisted, &more.Unlisted)
 }
 
 // Hasty reports whether an answer has a gap that is not yet overdue, and so must be asked for again at the earliest watermark.
 // One replica of a shard may have offered the watermark and another made the parts, without the log next door in which a sensor has turned up.
 func Hasty(a *api.Answer, overdue roster.Time) bool {
-	for i := range a.Gaps {
-		if a.Gaps[i].To > overdue.Stamp() {
-			return true
-		}
-	}
-	return false
+	return newestGap(a) > max(0, overdue.Stamp())
 }

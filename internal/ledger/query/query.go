@@ -31,6 +31,8 @@ type Query struct {
 	AllGaps bool
 	// CountUpTo, unless it is zero, has the rows up to that time counted in the answer's Tallies, and not listed.
 	CountUpTo roster.Time `json:",omitempty"`
+	// CountGaps says that the asker needs only the EntryCounts, so that another process need not list all gaps: see Unlist.
+	CountGaps bool `json:",omitempty"`
 	// Latest, if set, has each shard add its sensors' newest readings to the answer's Latest. It goes with CountUpTo.
 	Latest *Latest `json:",omitempty"`
 	// Sheets has the rows given as the answer's Sheets, but for some sealed ones. Only a Feed can read those.

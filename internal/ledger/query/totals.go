@@ -76,6 +76,7 @@ func totals(period api.Time, a *api.Answer, shared []excerpt.Cut) (t api.Totals)
 		t.OutOfRange += p.OutOfRange
 	}
 	t.Expected = t.Delivered + t.WitnessedOnly + t.Silent
+	addTotals(&t, a.Unlisted.Totals)
 	return t
 }
 

@@ -45,7 +45,11 @@ func answerShare(s *Server, c *call, body []byte) ([]byte, error) {
 	}
 	rows := excerptLists.Get().(*excerpt.List)
 	defer recycleList(rows)
-	a, err := s.gather(c, q.Query, rows, min(q.MaxEntries, maxEntries))
+	limit := min(q.MaxEntries, maxEntries)
+	if q.CountGaps { // most of which will not be in the reply
+		limit = maxEntries
+	}
+	a, err := s.gather(c, q.Query, rows, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -55,6 +59,12 @@ func answerShare(s *Server, c *call, body []byte) ([]byte, error) {
 	}
 	c.verdict = new(s.judge.Of(s.Now(), a))
 	a.Sheets = sheet.Abridge(a.Sheets, q.Held)
+	if q.CountGaps {
+		query.Unlist(s.Plan, &q.Query, a)
+	}
+	if join.Entries(a, rows) > q.MaxEntries {
+		return nil, tooMany(q.MaxEntries)
+	}
 	return join.AppendPacked(nil, a, rows), nil
 }
 

@@ -100,5 +100,6 @@ func (s *Server) parseLatest(params url.Values) (wanted api.LatestQuery, q asked
 		return wanted, q, earlyRefusal{problem(http.StatusBadRequest, "a window of %v is too short to hear every sensor: use %v or more, or give none", r.To.Sub(r.From), least)}
 	}
 	r.CountUpTo, r.Latest = r.To, &query.Latest{Top: wanted.Top, ByPlace: wanted.ByPlace}
+	r.CountGaps = wanted.CountGaps
 	return wanted, q, nil
 }

@@ -237,7 +237,7 @@ func (s *Server) overview(c *call) error {
 	if err != nil {
 		return err
 	}
-	q.resolved.CountUpTo = q.resolved.To
+	q.resolved.CountUpTo, q.resolved.CountGaps = q.resolved.To, true
 	a, err := s.answer(c, q.sliding())
 	if err != nil {
 		return err
@@ -256,26 +256,12 @@ func (s *Server) overview(c *call) error {
 	})
 }
 
-// summarise relies on entries being in order of subregion, as parts are.
 func summarise(a *api.Answer) *api.Overview {
 	o := &api.Overview{Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Started: a.Started, Heading: a.Heading,
 		Subregions: make([]api.Summary, len(a.Subregions))}
-	gaps, pending := a.Gaps, a.Pending
-	for i, part := range a.Subregions {
-		sum := &o.Subregions[i]
-		sum.Part = part
-		for ; len(gaps) > 0 && gaps[0].Subregion == part.Subregion; gaps = gaps[1:] {
-			sum.Gaps++
-			if gaps[0].Band != nil && !gaps[0].OutOfRange {
-				sum.BandedGaps++
-				if gaps[0].Recovered {
-					sum.Recovered++
-				}
-			}
-		}
-		for ; len(pending) > 0 && pending[0].Subregion == part.Subregion; pending = pending[1:] {
-			sum.Pending++
-		}
+	for i, counts := range query.EntryCounts(a) {
+		sum, part := &o.Subregions[i], a.Subregions[i]
+		sum.Part, sum.Gaps, sum.BandedGaps, sum.Recovered, sum.Pending = part, counts.Gaps, counts.Banded, counts.Recovered, counts.Pending
 		if t := a.TallyOf(part.Subregion); t.Readings > 0 {
 			sum.Readings, sum.Highest, sum.Lowest, sum.Newest = t.Readings, &t.Highest, &t.Lowest, &t.Newest
 		}

@@ -119,6 +119,8 @@ func (v *comparison) latest() {
 	for i, p := range v.plain.Subregions {
 		v.equal("latest's part", l.Subregions[i].Part, p)
 	}
+	counted := must(v.c.Latest(v.Context(), api.LatestQuery{Query: v.q, CountGaps: true}))
+	v.equal("latest with its gaps counted", []any{counted.Label, counted.Totals, counted.Subregions}, []any{l.Label, l.Totals, l.Subregions})
 	newest, listed := map[int]api.LastReading{}, map[int]api.LastReading{}
 	note := func(r api.LastReading) {
 		if known, found := newest[r.Sensor]; !found || *r.Time > *known.Time {

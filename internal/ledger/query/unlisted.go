@@ -1,0 +1,111 @@
+package query
+
+import (
+	"slices"
+
+	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
+)
+
+// An overview needs only the numbers of an answer's gaps and pending entries. What Conclude does with gaps, it does for each sensor by
+// itself. So a shard can do that for the sensors that no other shard accounts for, and send only numbers for them.
+//
+// Invariant: once it is concluded, an answer has the same label, parts, totals and EntryCounts, whether or not its shards called Unlist.
+
+// Unlist counts the pending entries and gaps of one shard's answer to q in its Unlisted, and takes them off its lists.
+// It leaves the gaps of the sensors that another shard may list too.
+func Unlist(plan *roster.Plan, q *Query, a *api.Answer) {
+	period := api.Time(plan.Period.Milliseconds())
+	a.Unlisted.Newest = newestGap(a)
+	reconcile(period, a, nil)
+	shared := sharedSensors(plan, q)
+	var sharedGaps []api.Gap
+	var sharedCounted []api.Counted
+	a.Gaps, sharedGaps = divide(a.Gaps, func(g *api.Gap) bool { return shared(g.Subregion, g.Sensor) })
+	a.Counted, sharedCounted = divide(a.Counted, func(c *api.Counted) bool { return len(q.Bordering) > 0 && nearBorder(plan, c.Sensor) })
+	a.Unlisted.Parts = slices.DeleteFunc(EntryCounts(a), func(n api.PartEntries) bool { return n.Gaps+n.Pending == 0 })
+	a.Unlisted.Totals = totals(period, &api.Answer{Gaps: a.Gaps, Counted: a.Counted}, nil)
+	a.Gaps, a.Counted, a.Pending = append(a.Gaps[:0], sharedGaps...), append(a.Counted[:0], sharedCounted...), a.Pending[:0]
+}
+
+// sharedSensors returns nearBorder for a sensor that a subregion lists. Most subregions are too far from a border for any to be.
+func sharedSensors(plan *roster.Plan, q *Query) func(subregion, sensor int) bool {
+	last, isNear := -1, false
+	return func(subregion, sensor int) bool {
+		if subregion != last {
+			last, isNear = subregion, len(q.Bordering) > 0 && spansShards(plan, subregion, 2*plan.Reach)
+		}
+		return isNear && nearBorder(plan, sensor)
+	}
+}
+
+// nearBorder reports whether a sensor may be in two shards. It ignores the levee's end, since the asker's plan may have more subregions.
+func nearBorder(plan *roster.Plan, sensor int) bool {
+	home, _ := plan.Home(roster.SensorID(sensor))
+	return spansShards(plan, home, plan.Reach)
+}
+
+func spansShards(plan *roster.Plan, subregion, margin int) bool {
+	return plan.ShardOf(max(0, subregion-margin)) != plan.ShardOf(subregion+margin)
+}
+
+// divide takes the chosen entries out of a list, in place.
+func divide[T any](list []T, chosen func(*T) bool) (rest, taken []T) {
+	kept, from := 0, 0
+	for i := range list {
+		if chosen(&list[i]) {
+			taken = append(taken, list[i])
+			kept, from = kept+copy(list[kept:], list[from:i]), i+1
+		}
+	}
+	return slices.Delete(list, kept, from), taken
+}
+
+// EntryCounts returns the numbers of each part's gaps and pending entries, listed or not, in the order of the parts.
+// It relies on entries being in that order too.
+func EntryCounts(a *api.Answer) []api.PartEntries {
+	all := make([]api.PartEntries, len(a.Subregions))
+	gaps, pending, unlisted := a.Gaps, a.Pending, a.Unlisted.Parts
+	for i := range all {
+		n, s := &all[i], a.Subregions[i].Subregion
+		if n.Subregion = s; len(unlisted) > 0 && unlisted[0].Subregion == s {
+			*n, unlisted = unlisted[0], unlisted[1:]
+		}
+		for ; len(gaps) > 0 && gaps[0].Subregion == s; gaps = gaps[1:] {
+			n.Gaps++
+			if gaps[0].Band != nil && !gaps[0].OutOfRange {
+				n.Banded++
+				if gaps[0].Recovered {
+					n.Recovered++
+				}
+			}
+		}
+		for ; len(pending) > 0 && pending[0].Subregion == s; pending = pending[1:] {
+			n.Pending++
+		}
+	}
+	return all
+}
+
+// newestGap returns the last time that any gap has, listed or not, or 0.
+func newestGap(a *api.Answer) api.Time {
+	newest := a.Unlisted.Newest
+	for i := range a.Gaps {
+		newest = max(newest, a.Gaps[i].To)
+	}
+	return newest
+}
+
+// appendUnlisted is Append for what two answers have not listed.
+func appendUnlisted(whole, more *api.Unlisted) {
+	whole.Parts, whole.Newest = append(whole.Parts, more.Parts...), max(whole.Newest, more.Newest)
+	addTotals(&whole.Totals, more.Totals)
+}
+
+func addTotals(t *api.Totals, more api.Totals) {
+	t.Expected += more.Expected
+	t.Delivered += more.Delivered
+	t.WitnessedOnly += more.WitnessedOnly
+	t.Silent += more.Silent
+	t.OutOfRange += more.OutOfRange
+}
