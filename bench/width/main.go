@@ -23,15 +23,16 @@ import (
 )
 
 var (
-	dir      = flag.String("dir", "", "the network's directory")
-	clients  = flag.Int("clients", 32, "how many queries are under way at a time")
-	length   = flag.Duration("for", 5*time.Second, "how long each load lasts")
-	settle   = flag.Duration("settle", 25*time.Second, "how long to leave the network first")
-	local    = flag.Bool("local", false, "time one shard's lists and actions instead, while far shards are stopped. It changes the rules")
-	national = flag.Bool("national", false, "keep the national center's load on instead, and print its waits and what the middle shard uses")
-	hot      = flag.Bool("hot", false, "ask one shard as fast as it answers instead, by each way that there is")
-	spells   = flag.Int("spells", 3, "how often -national and -hot measure")
-	only     = flag.String("only", "", "a pattern for the names of the loads to run")
+	dir              = flag.String("dir", "", "the network's directory")
+	clients          = flag.Int("clients", 32, "how many queries are under way at a time")
+	length           = flag.Duration("for", 5*time.Second, "how long each load lasts")
+	settle           = flag.Duration("settle", 25*time.Second, "how long to leave the network first")
+	local            = flag.Bool("local", false, "time one shard's lists and actions instead, while far shards are stopped. It changes the rules")
+	national         = flag.Bool("national", false, "keep the national center's load on instead, and print its waits and what the middle shard uses")
+	nationalConsoles = flag.Int("consoles", 20, "how many -national has. With every four go one wide stream, and 20 queries a second of a district")
+	hot              = flag.Bool("hot", false, "ask one shard as fast as it answers instead, by each way that there is")
+	spells           = flag.Int("spells", 3, "how often -national and -hot measure")
+	only             = flag.String("only", "", "a pattern for the names of the loads to run")
 )
 
 type network struct {

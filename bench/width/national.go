@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -31,8 +32,6 @@ var nationalPolls = []struct {
 	{"notes", "/v1/actions?only=notes&limit=208", 10 * time.Second},
 }
 
-const nationalConsoles, nationalStreams = 20, 5
-
 // measureNational keeps the national center's load and a district's on the network. After each spell it prints their waits, and what the middle shard has used.
 func measureNational(ctx context.Context, n *network) {
 	fronts, middle := n.fronts(), n.subregions/2/n.config.ShardSize
@@ -44,15 +43,15 @@ func measureNational(ctx context.Context, n *network) {
 	for spell := range *spells {
 		timed, cancel := context.WithTimeout(ctx, *length)
 		loads := map[string]func(context.Context) string{
-			"streams": streams([]*client.Client{own}, nationalStreams, func() api.Query {
+			"streams": streams([]*client.Client{own}, (*nationalConsoles+3)/4, func() api.Query {
 				return api.Query{Kind: "pressure", Above: new(80 + rand.Float64()), Last: time.Minute}
 			}),
-			"district": paced([]*client.Client{own}, 10, 100*time.Millisecond, func(ctx context.Context, c *client.Client) error {
+			"district": paced([]*client.Client{own}, *nationalConsoles, 200*time.Millisecond, func(ctx context.Context, c *client.Client) error {
 				return askDistrict(ctx, c, middle*n.config.ShardSize, n.config.ShardSize)
 			}),
 		}
 		for _, poll := range nationalPolls {
-			loads[poll.name] = paced(fronts, nationalConsoles, poll.every, func(ctx context.Context, c *client.Client) error {
+			loads[poll.name] = paced(fronts, *nationalConsoles, poll.every, func(ctx context.Context, c *client.Client) error {
 				_, err := c.Do(ctx, http.MethodGet, poll.path, nil)
 				return err
 			})
@@ -61,7 +60,7 @@ func measureNational(ctx context.Context, n *network) {
 		running.Go(func() {
 			time.Sleep(*length / 10) // so that the streams are open at both ends
 			before, began := usageOf(replicas), time.Now()
-			time.Sleep(*length * 6 / 10)
+			time.Sleep(*length / 2)
 			after := usageOf(replicas)
 			seconds := time.Since(began).Seconds()
 			fmt.Printf("%d %s middle shard: %.3f cores, %.0f MB, %.0f KB/s, %d connections\n",
@@ -125,11 +124,11 @@ type usage struct {
 	connections        int
 }
 
-var socketLine = regexp.MustCompile(`pid=(\d+),.*\n.* bytes_acked:(\d+) bytes_received:(\d+)`)
+var socketLine = regexp.MustCompile(` ino:(\d+) .*\n.* bytes_acked:(\d+) bytes_received:(\d+)`)
 
 // usageOf leaves out a process that has ended.
 func usageOf(processes []procfs.Proc) (sum usage) {
-	listed, err := exec.CommandContext(context.Background(), "ss", "-tinpH").Output()
+	listed, err := exec.CommandContext(context.Background(), "ss", "-tineH").Output()
 	if err != nil {
 		log.Fatal("cannot list the sockets: ", err)
 	}
@@ -138,8 +137,9 @@ func usageOf(processes []procfs.Proc) (sum usage) {
 		if stat, err := p.Stat(); err == nil {
 			sum.cpu, sum.memory = sum.cpu+stat.CPUTime(), sum.memory+float64(stat.ResidentMemory())
 		}
+		open, _ := p.FileDescriptorTargets() // one that has ended has none
 		for _, socket := range sockets {
-			if socket[1] == strconv.Itoa(p.PID) {
+			if slices.Contains(open, "socket:["+socket[1]+"]") {
 				sent, _ := strconv.ParseFloat(socket[2], 64) // they are digits
 				received, _ := strconv.ParseFloat(socket[3], 64)
 				sum.bytes, sum.connections = sum.bytes+sent+received, sum.connections+1

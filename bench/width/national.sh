@@ -1,5 +1,5 @@
 #!/bin/bash
-# Keeps the national center's load on SHARDS small shards (125 by default), of which the first third floods. Arguments go to levee up.
+# Keeps the national center's load on SHARDS small shards (125 by default), of which the first third floods. CONSOLES scales that load. Arguments go to levee up.
 # With FAULTS=1, one process in twenty then becomes slow, and later a site is killed and restarted. LEVEE names another build to measure.
 set -eu
 work=$(mktemp -d) shards=${SHARDS:-125}
@@ -40,5 +40,5 @@ if [ -n "${FAULTS:-}" ]; then
   faults &
   spells=9
 fi
-"$work/width" -dir "$work/wide" -national -settle 45s -for 20s -spells "${spells:-2}"
+"$work/width" -dir "$work/wide" -national -settle 45s -for 20s -spells "${spells:-2}" -consoles "${CONSOLES:-20}"
 "$levee" status --dir "$work/wide"
