@@ -56,3 +56,42 @@ That leaves about a second in which such a gateway serves reads to a revoked tok
 A gateway that slept through a rekey has a pass that everybody refuses, and no storage link to hear the news by. So such a pass is still good for one request, which gives it the rekeys and moves.
 
 Shards check a gateway's clock in each query. It also compares its clock with their pulses, only so that it can fail `/readyz` and send its clients elsewhere.
+
+## Measurements
+
+All are from one 32-core machine that seven others were using, with a load average of 85 to 780. Counts can be trusted, and times only where the table says so.
+
+**One shard's cost.** `CONSOLES=4 SHARDS=N bench/width/national.sh` runs shards of 4 subregions with 20 sensors each, a third flooded, with standbys and four gateways. It asks for 4 national consoles, one stream of everything alarming, and 20 queries a second of the middle shard.
+These are that shard's two replicas together, in two spells of one run.
+
+| Shards | Processes | Cores | Memory, MB | TCP, KB/s | Connections |
+|--:|--:|--:|--:|--:|--:|
+| 8 | 60 | 0.066 to 0.067 | 159 | 161 to 163 | 140 |
+| 25 | 180 | 0.078 to 0.087 | 164 to 166 | 168 to 177 | 218 to 222 |
+| 125 | 880 | 0.057 to 0.066 | 170 to 171 | 179 to 182 | 228 to 229 |
+
+The run of 125 was short of CPU, which lets questions share rounds, so its cores are no proof. Connections rise from 8 to 25 shards because a process links to all within about 35 subregions, for carried digests, and 8 such shards are shorter than that. With shards of 200 those are the two neighbours.
+`TestAShardsCallsAndConnectionsDoNotGrowWithTheNetwork` has all loops on, and counts 7.2 calls a second, 24 callers, 4 links and 6 clients at 8 shards and at 64.
+
+**125 shards with faults.** With `FAULTS=1`, 5% of the control processes and storage nodes became slow, and then a site was killed and restarted. It had about six cores' worth of twelve shared ones, and needs that much at rest.
+No national read failed in three minutes, and `levee status` ended with everything up. The district had 80 of about 3,600 queries refused, all while 125 processes were starting. The stream went five times without a label for 2 s.
+With the slow processes, the national lists took 0.2 s typically and the overview 0.45 s, which says only that the cores were full. With all 20 consoles they took 2.5 to 12 s, and overviews were refused. A quiet machine was not to be had.
+
+**A hot shard.** `bench/width -hot`, with 5 shards of 16 subregions. The shard had one core. The client and all other processes shared two, so the last two rows are limited by those. Answers a second, in three turns:
+
+| Asked | | | | Over directly |
+|---|--:|--:|--:|--:|
+| Directly | 1,321 | 3,196 | 3,267 | |
+| By the Go client | 1,850 | 2,719 | 3,218 | 0.85 to 1.4 |
+| At a gateway | 1,001 | 2,256 | 2,245 | 0.69 to 0.76 |
+| At a far control process, which passes it to a gateway | 814 | 1,477 | 1,584 | 0.46 to 0.62 |
+
+The changes were not timed apart.
+
+## What still grows
+
+- A revision makes two calls from its maker to every process, and a backup and a lapsed growth make one.
+- A report, an export or a proof of the whole levee links one control process to every shard for two minutes. So does the search for a kept answer that no shard logs.
+- Where shards have no replicas, every process is a partner of every other, and watches it.
+- A process has an address and a state for each other: 8 to 15 KB more at 64 shards than at 8.
+- A control process is asked how it is in two ways: by `/readyz` for alarms, and by pulses for the choice of a replica. One would do.
