@@ -2,6 +2,9 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
 	"fmt"
 	"os"
 	"os/exec"
@@ -30,6 +33,16 @@ func findBrowser(t *testing.T) string {
 	}
 	t.Skip("the console is untested: put chromium, chromium-browser or google-chrome on PATH")
 	return ""
+}
+
+// trusting has the browser trust these certificates, and no other that it would not.
+func trusting(certificates ...*x509.Certificate) chromedp.ExecAllocatorOption {
+	var keys []string
+	for _, c := range certificates {
+		key := sha256.Sum256(c.RawSubjectPublicKeyInfo)
+		keys = append(keys, base64.StdEncoding.EncodeToString(key[:]))
+	}
+	return chromedp.Flag("ignore-certificate-errors-spki-list", strings.Join(keys, ","))
 }
 
 func openPage(t *testing.T, browser string, more ...chromedp.ExecAllocatorOption) page {

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"crypto/sha256"
 	"crypto/tls"
-	"encoding/base64"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -21,8 +19,7 @@ func TestConsoleFollowsGrowthOverTLS(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	key := sha256.Sum256(pair.Leaf.RawSubjectPublicKeyInfo)
-	trusted := chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(key[:])) // this one and no other
+	trusted := trusting(pair.Leaf)
 	_, r := up(t, t.TempDir(), small, "--set", "shard_size=5", "--tls-cert", certFile, "--tls-key", keyFile)
 	r.awaitComplete()
 

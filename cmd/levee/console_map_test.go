@@ -61,10 +61,10 @@ func (p page) press(selector string) {
 	p.do(chromedp.Click(chromedp.CSS(selector)))
 }
 
-// drawn requires a stroke of the map to have some length.
+// drawn requires a stroke of the map to be there, if only as a dot.
 func (p page) drawn(stroke string) {
 	p.Helper()
-	p.require(fmt.Sprintf("document.querySelector('#atlas .stroke.%s').getTotalLength() > 0", stroke))
+	p.require(fmt.Sprintf("document.querySelector('#atlas .stroke.%s').getAttribute('d').includes('L')", stroke))
 }
 
 func readingsAreTwoClicksAway(p page, _ running) {
@@ -173,10 +173,10 @@ func trendIsOfTheRisingPlace(p page, _ running) {
 
 // lengthsAreToldApart has one alarm with a flood at km 0.1 to 0.4, a boil within that, and another length far off.
 func lengthsAreToldApart(p page, _ running) {
-	p.alter("v1/alarms", `list => ({alarms: list.alarms.filter(a => a.kind === 'danger').slice(0, 1).map(a => ({...a, id: 'two', rate: undefined,
+	p.alter("v1/alarms", `list => ({alarms: list.alarms.filter(a => a.kind === 'danger').slice(0, 1).map(a => ({...a, id: 'two', level: 'action', rate: undefined,
 		subregions: [1, 2, 3, 10], km: {from: 0.1, to: 1.1}, peak: {...a.peak, subregion: 2, km: 0.25},
 		cells: [[0.1, 0.2, 'warning'], [0.2, 0.3, 'action'], [0.3, 0.4, 'warning'], [1, 1.1, 'warning']].map(([from, to, level]) => ({km: {from, to}, level}))}))})`)
-	p.see("#alarms [data-key=two]", "km 0.10–0.40, and 1 more")
+	p.see("#alarms [data-key=two]", "Danger (action): km 0.20–0.30, and more")
 	p.drawn("warning")
 	p.drawn("action")
 	p.click("#alarms [data-key=two] [data-key=readings]")

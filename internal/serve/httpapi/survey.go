@@ -178,5 +178,5 @@ func (s *Server) withOwnView(surveyed []api.Control) []api.Control {
 			byIndex[c.Control] = c
 		}
 	}
-	return slices.SortedFunc(maps.Values(byIndex), func(a, b api.Control) int { return cmp.Compare(a.Control, b.Control) })
+	return append([]api.Control{}, slices.SortedFunc(maps.Values(byIndex), func(a, b api.Control) int { return cmp.Compare(a.Control, b.Control) })...)
 }

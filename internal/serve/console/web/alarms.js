@@ -68,7 +68,7 @@ function show(list) {
   update(byId('acknowledge-all'), open, () => groups.filter((members) => members.some((a) => !a.acknowledged)).length > 1 && acknowledgeAll(open));
   update(byId('alarms'), [list, [...situation.unfolded]], () => [
     coverage(list),
-    all > open.length && html('p', { class: 'error' }, `These are the ${open.length} gravest of ${number(all)} open alarms. Choose a district for all of its own.`),
+    all > open.length && html('p', {}, html('b', {}, `The ${open.length} gravest of ${number(all)} open alarms.`), ' Choose a district for the rest.'),
     open.length ? groups.map(group) : none(list, 'No alarm is open.'),
     closed.length > 0 && html('details', { id: 'closed-alarms' },
       html('summary', {}, count(closed.length + (list.more?.alarms ?? 0), 'closed alarm'), unseen > 0 && `, ${unseen} never acknowledged`),

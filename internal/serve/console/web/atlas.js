@@ -21,7 +21,7 @@ const cellStrokes = [
   ['gaps-explained', 'gaps-explained', (c) => c.label === 'gaps-explained'],
   ['suspect', 'suspect', (c) => c.label === 'suspect'],
   ['unavailable', 'unavailable', (c) => c.label === 'unavailable'],
-  ['dark', 'out of sight', (c) => c.dark],
+  ['dark', 'mostly silent', (c) => c.dark && c.label !== 'unavailable'],
   ['high', 'many alarming readings', widespread],
 ];
 
@@ -57,6 +57,8 @@ function kmAt({ cells, level: worst, km, subregions }, level) {
 }
 
 function draw() {
+  byId('atlas-unknown').hidden = situation.cells.size > 0 && situation.dangers !== null;
+  byId('atlas-unknown').textContent = `? ${situation.cells.size > 0 ? 'The alarms are' : 'The readings and labels are'} not known`;
   if (lines.length === 0) return;
   const [cells, opened] = [[...situation.cells.values()], Number(params().get('map') ?? NaN)];
   drawStroke('beyond', status.subregions, (count) => along([[0, count - 1]]));
@@ -122,7 +124,7 @@ function drawKey() {
   const entry = (name, meaning) => html('span', {},
     svg('svg', { width: 30, height: 14 }, svg('path', { class: `stroke ${name}`, d: 'M7 7H23' })), meaning);
   fill(byId('atlas-key'), entry('action', 'danger (action)'), entry('warning', 'danger (warning)'),
-    cellStrokes.toReversed().map(([name, meaning]) => entry(name, meaning)), entry('crest', 'complete'), entry('beyond', 'not shown'));
+    cellStrokes.toReversed().map(([name, meaning]) => entry(name, meaning)), entry('crest', 'complete'), entry('beyond', 'not known here'));
 }
 
 export function watchAtlas() {

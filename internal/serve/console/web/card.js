@@ -149,7 +149,7 @@ const shownOf = ({ raised, affected, asks }) => ({ shown: { raised, affected, as
 const isOurs = (alarm) => mayActOn(alarm.processes.length ? [] : alarm.subregions);
 
 /** @param {Alarm} alarm */
-const titleOf = (alarm) => `${(kinds[alarm.kind] ?? ['', alarm.kind])[1]}${alarm.level ? ` (${alarm.level}${alarm.late ? ', late' : ''})` : ''}${isLength(alarm) ? ':' : ' in'} ${shortPlace(alarm)}`;
+const titleOf = (alarm) => `${(kinds[alarm.kind] ?? ['', alarm.kind])[1]}${alarm.level ? ` (${alarm.level}${alarm.late ? ', late' : ''})` : ''}${isLength(alarm) || alarm.subregions.length === 0 ? ':' : ' in'} ${shortPlace(alarm)}`;
 
 /** One button for those of some alarms that wait, if there are several. Its dialog lists them. @param {Alarm[]} alarms */
 export function acknowledgeAll(alarms) {

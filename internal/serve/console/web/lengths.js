@@ -6,6 +6,9 @@ import { names } from './view.js';
 
 /** @import {Alarm, KM} from './types.js' */
 
+/** Lengths that are nearer than so many km are one to a patrol. */
+const leastApart = 0.35;
+
 /** @param {KM} km @param {number} [point] */
 const contains = ({ from, to }, point = NaN) => from <= point && point <= to;
 
@@ -27,7 +30,7 @@ export function lengthsOf(alarm) {
   const lengths = [];
   for (const { km } of standing(alarm)) {
     const last = lengths.at(-1);
-    if (last && km.from <= last.to + 1e-6) last.to = Math.max(last.to, km.to);
+    if (last && km.from <= last.to + leastApart) last.to = Math.max(last.to, km.to);
     else lengths.push({ ...km });
   }
   return lengths.sort((a, b) => Number(contains(b, alarm.peak?.km)) - Number(contains(a, alarm.peak?.km)));
@@ -63,8 +66,9 @@ export function lengthText(km) {
   return placeText({ km, stretches: stretches.map((s) => s.name), partly_in: partly.map((s) => s.name), stretch_km: own });
 }
 
-/** Where to send a patrol, if more is known than the subregions. @param {Alarm} alarm */
+/** Where to send a patrol first, if more is known than the subregions. That is a length at the alarm's level. @param {Alarm} alarm */
 export function stretchOf(alarm) {
-  const [first, ...more] = lengthsOf(alarm);
-  return more.length ? `${lengthText(first)}, and ${more.length} more` : placeText(alarm);
+  const all = lengthsOf(alarm);
+  const [first = all[0]] = lengthsOf({ ...alarm, cells: alarm.cells?.filter((run) => run.level === alarm.level) });
+  return all.some((km) => km.from !== first.from || km.to !== first.to) ? `${lengthText(first)}, and more` : placeText(alarm);
 }

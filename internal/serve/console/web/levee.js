@@ -182,23 +182,21 @@ function showAge({ watermark, to }, cells, nodes) {
 /** Draws what rests on both the latest overview and the alarms. */
 let showLatest = () => {};
 
-/** The figures that are drawn from the cells. Once those are old, they must not look as if they were of the present. @param {boolean} stale */
-const markFigures = (stale) => ['strip', 'tiles', 'atlas'].forEach((id) => byId(id).classList.toggle('stale', stale));
+/** @param {Cell[]} cells */
+function setCells(cells) {
+  situation.cells = new Map(cells.map((cell) => [cell.subregion, cell]));
+  byId('strip').classList.toggle('stale', cells.length === 0);
+  dispatchEvent(new Event('cells'));
+}
 
-/** @param {string} why */
+/** Old cells must not pass for the present, so the map and the tiles are left with only the alarms. @param {string} why */
 function showUnknown(why) {
   // A process may list alarms while it answers no query.
   showLatest = () => (!lost && openDangers() ? nameDangers(`More could be hidden: ${why}`) : signal('danger', 'unknown', '? Unknown', why));
   showLatest();
   patch(byId('freshness'), html('p', { class: 'headline unknown' }, '? Unknown'));
   signal('trust', 'unknown', '? Unknown', why);
-  markFigures(true);
-}
-
-/** @param {Cell[]} cells */
-function setCells(cells) {
-  situation.cells = new Map(cells.map((cell) => [cell.subregion, cell]));
-  dispatchEvent(new Event('cells'));
+  setCells([]);
 }
 
 /** @param {import('./view.js').GetInView} get */
@@ -219,7 +217,6 @@ async function look(get) {
   const counts = view.wide ? overviews.flatMap((o) => ('by_district' in o ? o.by_district.map((d) => d.matches) : [])) : cells.map((s) => s.alarming ?? 0);
   const total = limits.length ? counts.reduce((sum, n) => sum + n, 0) : 0;
   setCells(cells);
-  markFigures(false);
   showLatest = () => {
     showDanger(cells, total, limits.map((limit) => limit.text).join(' or '));
     drawStrip(view.wide ? [] : cells, new Set(situation.dangers?.flatMap((alarm) => alarm.subregions)));
@@ -235,7 +232,6 @@ export function watchLevee() {
   addEventListener('view', () => {
     showUnknown('Fetching…');
     drawStrip([], new Set());
-    setCells([]);
   });
   pollView(2000, look, (error) => showUnknown(messageOf(error)));
 }

@@ -165,7 +165,7 @@ export function connect(refused) {
       status = await statusOfAny();
       if (!heard && !server) keepCopy();
       heard = performance.now();
-      remember(status.controls);
+      if (status.gateway === undefined) remember(status.controls); // a gateway's own status lists none
       byId('role').textContent = [status.token_name, status.role === 'operator' ? 'Operator' : 'Viewer (read only)', status.token_district].filter(Boolean).join(' · ');
       signedOut = false;
       setOwnShard(status.controls.find((c) => c.control === status.control)?.shard);

@@ -51,7 +51,7 @@ function summarise({ subregions, ...part }) {
   const where = (has) => runsOf(cells.flatMap((cell, i) => (has(cell) ? [i] : [])));
   const highest = cells.reduce((most, cell) => Math.max(most, cell.highest ?? -Infinity), -Infinity);
   return {
-    ...part, size: cells.length, highest: Number.isFinite(highest) ? highest : null, high: where(widespread), dark: cells.filter((c) => c.dark).length,
+    ...part, size: cells.length, highest: Number.isFinite(highest) ? highest : null, high: where(widespread), dark: cells.some((c) => c.dark),
     labelled: labels.filter((label) => label !== 'complete').map((label) => ({ label, runs: where((c) => c.label === label) })).filter(({ runs }) => runs.length > 0),
   };
 }
@@ -62,11 +62,11 @@ function tile({ key, title, dangers, waiting, size, highest, high, dark, labelle
   const bar = (runs, style, y) => svg('path', { class: style, d: runs.map(([first, last]) => `M${first} ${y}h${Math.max(last - first + 1, size / 100)}v1H${first}z`).join('') });
   const trust = labelled.map(({ label, runs }) => html('span', { title: label }, `${signs[label]} ${number(membersOf(runs).length)}`, html('span', { class: 'spoken' }, ` ${label}`)));
   return html('button', { class: `tile${dangers ? ' danger' : ''}`, 'data-key': key, onclick: () => showView(key) },
-    html('span', { class: 'line' }, html('b', {}, title), waiting > 0 && html('span', { class: 'new' }, `${number(waiting)} new`)),
+    html('span', { class: 'line' }, html('b', {}, title), waiting > 0 && html('span', { class: 'new', title: 'Alarms to acknowledge' }, number(waiting), html('span', { class: 'spoken' }, ' to acknowledge'))),
     svg('svg', { viewBox: `0 0 ${size || 1} 2`, preserveAspectRatio: 'none', 'aria-hidden': 'true' },
       bar(high, 'high', 0), labelled.toReversed().map(({ label, runs }) => bar(runs, label, 1))),
     html('span', { class: 'line' },
-      html('span', { class: 'gist' }, dangers ? `▲ ${count(dangers, 'danger')}` : dark ? `? ${number(dark)} out of sight` : highest !== null && `△ ${highest.toFixed(0)} kPa`),
+      html('span', { class: 'gist' }, dangers ? `▲ ${count(dangers, 'danger')}` : dark ? '? not all seen' : highest !== null && `△ ${highest.toFixed(0)} kPa`),
       size === 0 ? '?' : trust.length ? trust : html('span', { class: 'quiet' }, '✓', html('span', { class: 'spoken' }, ' complete'))));
 }
 
