@@ -337,6 +337,7 @@ paths:
             the gravest of them: `limit`, or 20. Those that want an acknowledgement come first, and among equals the dangers.
             It is for screens, and may lack what one replica has confirmed in the last moment.
           schema: {type: string, enum: [district]}
+        - {name: format, in: query, description: "`geojson` gives each alarm as a point and its lengths as lines. It does not go with `by`.", schema: {type: string, enum: [json, geojson]}}
         - {name: id, in: query, description: Only the alarm that has or includes this id., schema: {type: string}}
         - name: limit
           in: query
@@ -348,7 +349,7 @@ paths:
       responses:
         "200":
           description: One alarm for each incident, oldest first.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Alarms"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Alarms"}}, application/geo+json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alarms/{id}/ack:
     parameters: [{$ref: "#/components/parameters/era"}]

@@ -66,17 +66,14 @@ func (m *Map) Whereabouts(subregions []int, km *KMRange) (w Whereabouts) {
 	length := m.KMOf(middle, middle).Within(km)
 	w.Location = m.location(middle, (length.From+length.To)/2)
 	for _, s := range m.Stretches {
-		if s.Protects == "" && s.KM == nil {
-			continue
-		}
-		held := slices.DeleteFunc(slices.Clone(subregions), func(n int) bool { return !s.Holds(n) })
-		if len(held) == 0 {
+		if s.Protects == "" && s.KM == nil || !slices.ContainsFunc(subregions, s.Holds) {
 			continue
 		}
 		if s.Protects != "" && !slices.Contains(w.Protects, s.Protects) {
 			w.Protects = append(w.Protects, s.Protects)
 		}
 		if s.KM != nil {
+			held := slices.DeleteFunc(slices.Clone(subregions), func(n int) bool { return !s.Holds(n) })
 			length := m.KMOf(held[0], held[len(held)-1]).Within(km)
 			w.StretchKM = append(w.StretchKM, StretchKM{s.Name, m.OwnKM(s, length.From), m.OwnKM(s, length.To)})
 		}

@@ -176,7 +176,7 @@ func lengthsAreToldApart(p page, _ running) {
 	p.alter("v1/alarms", `list => ({alarms: list.alarms.filter(a => a.kind === 'danger').slice(0, 1).map(a => ({...a, id: 'two', level: 'action', rate: undefined,
 		subregions: [1, 2, 3, 10], km: {from: 0.1, to: 1.1}, peak: {...a.peak, subregion: 2, km: 0.25},
 		cells: [[0.1, 0.2, 'warning'], [0.2, 0.3, 'action'], [0.3, 0.4, 'warning'], [1, 1.1, 'warning']].map(([from, to, level]) => ({km: {from, to}, level}))}))})`)
-	p.see("#alarms [data-key=two]", "Danger (action): km 0.20–0.30, and more")
+	p.see("#alarms [data-key=two]", "Danger (action): km 0.20–0.30 +1 place", "Also at km 1.00–1.10.")
 	p.drawn("warning")
 	p.drawn("action")
 	p.click("#alarms [data-key=two] [data-key=readings]")
@@ -186,12 +186,12 @@ func lengthsAreToldApart(p page, _ running) {
 	p.see("#verdict", "in subregion 10, at km 1-1.1.")
 }
 
-// followedSensorHasARate has the steps checked, since sensors here report so often that any step would give a rate.
+// followedSensorHasARate drops the rate at the series' end, which one sensor lacks at the usual period of 30 s.
 func followedSensorHasARate(p page, _ running) {
+	p.alter("v1/series", "a => ({...a, subregions: a.subregions.map(s => ({...s, rate: undefined}))})")
 	p.visit("?kind=pressure&subregions=4&last=10m&live=on")
 	p.click("#follow")
 	p.see("#followed", "Its readings were ", "kPa a minute")
-	p.require("performance.getEntriesByType('resource').some(e => /series.*sensors=.*step=32s/.test(e.name))")
 }
 
 func nothingIsCoveredOrFaint(p page, _ running) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -73,6 +74,13 @@ func TestAMapIsGivenAtTheStartAndRedrawnOnARunningNetwork(t *testing.T) {
 			t.Errorf("the answer is %.2000s", text)
 		}
 		requireGDALReads(t, write("answer.geojson", text))
+	}
+	eventually(t, "the alarm on the weir", func() bool {
+		reply, err := r.client.Do(t.Context(), http.MethodGet, "/v1/alarms?format=geojson", nil)
+		return err == nil && json.Valid(reply.Body) && strings.Contains(string(reply.Body), `"place":"subregion 3 (Weir), protects Westwick, at 53.00045 N 6.00000 E"`)
+	})
+	if said := listed(t, 0, "alarms", "--format", "geojson", "--dir", r.dir); !strings.Contains(said, `[[6.000000,53.000900],[6.000000,53.000000]]},"properties":{"record":"length"`) {
+		t.Error(said)
 	}
 	requireGDALReads(t, write("latest.geojson", levee(t, 5, "latest", "--format", "geojson", "--dir", r.dir)))
 }

@@ -11,6 +11,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/serve/export"
 )
 
 func alarmsCommand() *cobra.Command {
@@ -22,6 +23,8 @@ func alarmsCommand() *cobra.Command {
 	}
 	find, asJSON := clusterFlags(cmd), addJSONFlag(cmd)
 	open := cmd.Flags().Bool("open", false, "leave out closed alarms")
+	format := cmd.Flags().String("format", "text", "text, json or geojson")
+	completeFlag(cmd, "format", "text", "json", export.GeoJSON)
 	var view alarmView
 	cmd.Flags().BoolVar(&view.full, "full", false, "show all that is known of each alarm, and not just two lines")
 	cmd.Flags().BoolVar(&view.history, "history", false, "show how each danger alarm has gone")
@@ -30,11 +33,14 @@ func alarmsCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("open", "limit")
 	cmd.MarkFlagsMutuallyExclusive("open", "before")
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, _ []string, c *client.Client) error {
+		if !slices.Contains([]string{"text", "json", export.GeoJSON}, *format) || *asJSON && cmd.Flags().Changed("format") {
+			return usagef("--format %s: use text, json or geojson, and not with --json", *format)
+		}
 		window, subregions, err := scope.resolve(cmd.Context(), c)
 		if err != nil {
 			return err
 		}
-		q := api.AlarmQuery{Subregions: subregions, Window: window, Page: page(window, *asJSON)}
+		q := api.AlarmQuery{Subregions: subregions, Window: window, Page: page(window, *asJSON || *format != "text")}
 		if *open {
 			q.Page = new(api.Page)
 		}
@@ -45,7 +51,10 @@ func alarmsCommand() *cobra.Command {
 		if *open {
 			list.More = nil
 		}
-		if *asJSON {
+		if *format == export.GeoJSON {
+			return errors.Join(printAlarmsOnMap(cmd, c, list), partial(list.Coverage))
+		}
+		if *asJSON || *format == "json" {
 			return errors.Join(printJSON(cmd, list), partial(list.Coverage))
 		}
 		view.onlyGravest = subregions == nil && page(window, false) != nil && !cmd.Flags().Changed("limit") && !cmd.Flags().Changed("before")

@@ -55,3 +55,16 @@ func mapText(m *api.Map) string {
 	}
 	return strings.Join(all, "; ")
 }
+
+func printAlarmsOnMap(cmd *cobra.Command, c *client.Client, list *api.Alarms) error {
+	m, err := fetchMap(cmd.Context(), c)
+	if err != nil {
+		return err
+	}
+	flush := export.FlushTo(cmd.OutOrStdout())
+	last, err := export.AlarmsGeoJSON(nil, list, m, flush)
+	if err != nil {
+		return err
+	}
+	return flush(last)
+}

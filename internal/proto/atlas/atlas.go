@@ -53,8 +53,9 @@ func (l Line) points() (points []api.Point) {
 	}
 }
 
-// Draw returns the map of so many subregions of a length in metres. Without any line, that is the made-up coast.
-func Draw(subregions int, length float64, stretches api.Stretches, lines []Line) *api.Map {
+// Draw returns the map of so many subregions of a length in metres. Without any line, that is the made-up
+// coast, which has an opening before each of the breaks.
+func Draw(subregions int, length float64, stretches api.Stretches, lines []Line, breaks ...int) *api.Map {
 	m := &api.Map{Type: "FeatureCollection", Length: length, Stretches: stretches}
 	for _, line := range lines {
 		i := slices.IndexFunc(stretches, func(s api.Stretch) bool { return s.Name == line.Stretch })
@@ -64,7 +65,7 @@ func Draw(subregions int, length float64, stretches api.Stretches, lines []Line)
 	}
 	slices.SortFunc(m.Lines, func(a, b api.Line) int { return cmp.Compare(a.Course.First, b.Course.First) })
 	if len(m.Lines) == 0 {
-		m.MadeUp, m.Lines = true, []api.Line{coast(subregions, length)}
+		m.MadeUp, m.Lines = true, coast(subregions, length, breaks)
 	}
 	return m
 }

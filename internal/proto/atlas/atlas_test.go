@@ -108,6 +108,15 @@ func TestTheMadeUpCoastFitsAnySizeAndGrowthMovesNothing(t *testing.T) {
 	}
 }
 
+func TestSeparateLeveesAreApartOnTheMadeUpCoast(t *testing.T) {
+	m := Draw(9, 500, nil, nil, 4)
+	end, _ := m.At(3, 2)
+	start, _ := m.At(4, 2)
+	if apart := Metres([]api.Point{end, start}); len(m.Lines) != 2 || math.Abs(apart-250) > 1 {
+		t.Errorf("%d lines, %.f m apart", len(m.Lines), apart)
+	}
+}
+
 func BenchmarkACountrysMap(b *testing.B) {
 	m, all := Draw(25_000, 500, nil, nil), api.Span(0, 24_999)
 	b.Run("draw", func(b *testing.B) {

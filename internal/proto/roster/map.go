@@ -9,7 +9,7 @@ import (
 // It is drawn when it is first asked for, since only those who answer people need it.
 func (p *Plan) Map() *api.Map {
 	if p.drawn.Load() == nil {
-		p.drawn.CompareAndSwap(nil, atlas.Draw(p.Subregions(), p.Length, p.Stretches, p.Lines))
+		p.drawn.CompareAndSwap(nil, atlas.Draw(p.Subregions(), p.Length, p.Stretches, p.Lines, p.Breaks...))
 	}
 	return p.drawn.Load()
 }

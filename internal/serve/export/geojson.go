@@ -12,7 +12,7 @@ import (
 // label and watermark are a feature too, and every feature has its "record" and its subregion's label.
 // A map with nothing on it would read as safe, so every subregion is a line, and so is each length that cannot be seen.
 
-// beginFeature writes a feature up to and including its record and label. The line may be nil, or a single point.
+// beginFeature writes a feature up to and including its record and any label. The line may be nil, or a single point.
 func beginFeature(buf []byte, line []api.Point, record string, label api.Label) []byte {
 	buf = append(buf, `{"type":"Feature","geometry":`...)
 	switch len(line) {
@@ -28,7 +28,7 @@ func beginFeature(buf []byte, line []api.Point, record string, label api.Label) 
 		buf = append(buf[:len(buf)-1], "]}"...)
 	}
 	buf = append(append(append(buf, `,"properties":{"record":"`...), record...), '"')
-	return appendString(append(buf, `,"label":`...), string(label))
+	return appendUnlessEmpty(buf, `,"label":`, string(label))
 }
 
 const endFeature = "}},"

@@ -111,8 +111,11 @@ func (o *objects) appendLatestPlace(buf []byte, p *api.Place) []byte {
 
 // appendWhereabouts adds their fields to the object that is being written.
 func (o *objects) appendWhereabouts(buf []byte, w api.Whereabouts) []byte {
-	text, err := gojson.Marshal(w)
-	if o.err = cmp.Or(o.err, err); len(text) <= len("{}") {
+	if w.Location == nil && len(w.Protects) == 0 && len(w.StretchKM) == 0 {
+		return buf
+	}
+	text, err := gojson.Marshal(&w)
+	if o.err = cmp.Or(o.err, err); err != nil {
 		return buf
 	}
 	return append(append(buf, ','), text[1:len(text)-1]...)

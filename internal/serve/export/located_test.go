@@ -153,6 +153,29 @@ func TestTheLatestOnAMapShowNoOldValueAsPresent(t *testing.T) {
 	}
 }
 
+func TestAlarmsOnAMapAreTheirCellsAndWhatMayBeLacking(t *testing.T) {
+	flood := api.Alarm{ID: "danger-0-1", Kind: api.Danger, Subregions: []int{0, 1}, Cells: []api.CellRun{
+		{KM: api.KMRange{From: 0.1, To: 0.2}, Asks: true}, {KM: api.KMRange{From: 0.9, To: 1.1}, Level: "warning"}, {KM: api.KMRange{From: 1.1, To: 1.2}, Level: "action"},
+	}}
+	flood.Level, flood.Peak = "action", &api.Peak{Value: 130, Subregion: 1, KM: new(1.15)}
+	list := &api.Alarms{Alarms: []api.Alarm{flood, {Kind: api.NodeDown, Subregions: []int{0}}, {Kind: api.Clock}}, More: &api.More{}, Coverage: api.Coverage{Unreachable: []int{2}}}
+	for i := range list.Alarms {
+		onTheEquator.Locate(&list.Alarms[i])
+	}
+	text, _ := AlarmsGeoJSON(nil, list, onTheEquator, nil)
+	want := []string{
+		"unavailable unavailable [[-0.02 1] [-0.03 1]]",
+		"alarm <nil> [-0.0115 1] kind=danger level=action peak=130",
+		"length <nil> [[-0.009 1] [-0.01 1]] kind=danger level=warning", "length <nil> [[-0.01 1] [-0.011 1]] kind=danger level=warning",
+		"length <nil> [[-0.011 1] [-0.012 1]] kind=danger level=action",
+		"alarm <nil> [-0.005 1] kind=node-down", "length <nil> [[0 1] [-0.01 1]] kind=node-down",
+		"alarm <nil> <nil> kind=clock",
+	}
+	if got := featuresOf(t, text, "kind", "level", "peak"); !slices.Equal(got, want) {
+		t.Errorf("the features are\n%q, not\n%q", got, want)
+	}
+}
+
 func BenchmarkLocated(b *testing.B) {
 	a := sample(30_000)
 	for i := range a.Readings {

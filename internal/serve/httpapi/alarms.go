@@ -15,6 +15,10 @@ func (s *Server) alarms(c *call) error {
 	if c.URL.Query().Has("by") {
 		return s.briefAlarms(c)
 	}
+	onMap, err := c.takeGeoJSON()
+	if err != nil {
+		return err
+	}
 	scope, id, err := s.listScope(c, "id")
 	if err != nil {
 		return err
@@ -22,6 +26,9 @@ func (s *Server) alarms(c *call) error {
 	found, end, err := s.findAlarms(c, scope, id)
 	if err != nil {
 		return err
+	}
+	if onMap {
+		return s.drawAlarms(c, found, end)
 	}
 	return writeList(c, "alarms", found, s.showAlarm, end)
 }

@@ -55,3 +55,33 @@ func (c *call) writeLocated(status int, format string, a *api.Answer) error {
 		return export.AppendLocated(buf, format, a, c.onMap, flush)
 	})
 }
+
+// takeGeoJSON removes the parameter "format" from the request for a list, and reports whether that asks for GeoJSON.
+func (c *call) takeGeoJSON() (bool, error) {
+	params, err := c.params()
+	given := params["format"]
+	if err != nil || given == nil {
+		return false, err
+	}
+	if len(given) > 1 || given[0] != "json" && given[0] != export.GeoJSON {
+		return false, problem(http.StatusBadRequest, "format=%s: use json or geojson, once", given[0])
+	}
+	params.Del("format")
+	c.URL.RawQuery = params.Encode()
+	return given[0] == export.GeoJSON, nil
+}
+
+// drawAlarms writes a list of alarms as GeoJSON.
+func (s *Server) drawAlarms(c *call, found []alarmEntry, end listEnd) error {
+	if err := c.permit.Hold(int64(len(found)) * listedBytes); err != nil {
+		return err
+	}
+	list := &api.Alarms{More: end.More, Coverage: end.Coverage}
+	for _, entry := range found {
+		list.Alarms = append(list.Alarms, *s.showAlarm(entry))
+	}
+	c.gzip.expectText()
+	return c.writePieces(http.StatusOK, export.GeoJSON, func(buf []byte, flush export.Flush) ([]byte, error) {
+		return export.AlarmsGeoJSON(buf, list, s.Plan.InForce().Map(), flush)
+	})
+}

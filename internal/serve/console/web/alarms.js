@@ -16,7 +16,7 @@ const limit = 20;
 const blockOf = (alarm) => alarm.id.split('-').at(-2);
 
 /**
- * Gathers the alarms of one block, and those of neighbouring blocks that touch, so that a long flood is one group.
+ * Gathers the alarms of one block, and those of neighbouring blocks that touch on one levee, so that a long flood is one group.
  * The groups are in the order of their first alarms. @param {Alarm[]} alarms
  */
 function groupsOf(alarms) {
@@ -25,7 +25,8 @@ function groupsOf(alarms) {
   for (const alarm of alarms.filter((a) => a.subregions.length > 0).sort((a, b) => a.subregions[0] - b.subregions[0])) {
     const [first, last, group] = [alarm.subregions[0], alarm.subregions[alarm.subregions.length - 1], groups.at(-1)];
     const before = group?.members.at(-1);
-    if (group && before && before.district === alarm.district && (first <= group.last + 1 || blockOf(before) === blockOf(alarm))) {
+    const touches = !!group && (first <= group.last || (first === group.last + 1 && !names.breaks.includes(first)));
+    if (group && before && before.district === alarm.district && (touches || blockOf(before) === blockOf(alarm))) {
       group.last = Math.max(group.last, last);
       group.members.push(alarm);
     } else {

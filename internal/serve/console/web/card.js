@@ -1,8 +1,8 @@
 // @ts-check
 // One alarm: two lines that say what, where and how bad, and the rest a click away.
 import { html } from './dom.js';
-import { clock, dated, measure, places, rateText, unitOf, whereText } from './format.js';
-import { coreOf, kmText, lengthsOf, lengthText, middleOf, stretchOf, subregionsAt } from './lengths.js';
+import { clock, dated, measure, places, unitOf, whereText } from './format.js';
+import { contains, coreOf, kmText, lengthsOf, lengthText, middleOf, placesOf, subregionsAt } from './lengths.js';
 import { age, now, status } from './link.js';
 import { askAbout, openMap } from './navigate.js';
 import { actionButton } from './operator.js';
@@ -41,7 +41,7 @@ const placeOf = (alarm) => [...(alarm.subregions.length ? [places(alarm.subregio
 const isLength = ({ kind, km }) => !!km && (kind === 'danger' || kind === 'silence');
 
 /** @param {Alarm} alarm */
-export const shortPlace = (alarm) => (isLength(alarm) ? stretchOf(alarm) : placeOf(alarm));
+export const shortPlace = (alarm) => (isLength(alarm) ? placesOf(alarm).text : placeOf(alarm));
 
 /** @param {Peak} peak */
 const peakValue = (peak) => `Peak ${measure(peak.value, unitOf(peak.kind))}${peak.by_band ? ' or beyond' : ''}`;
@@ -52,13 +52,6 @@ export const peakText = (peak) => `${peakValue(peak)} at ${clock(peak.time)}, se
 /** When the danger was, if it was found only afterwards. Later readings may be missing still, so it is never called over. @param {Alarm} alarm */
 export const lateText = (alarm) => alarm.late && alarm.during &&
   `Found late: danger from ${dated(alarm.during.from)} to ${dated(alarm.during.to)} UTC${endOf(alarm) ? '' : ', and it stands now'}. `;
-
-/** A wide alarm's rate is that of its worst place, which need not be where its peak is. @param {Alarm} alarm */
-export function latestRate({ rate, peak, km }) {
-  if (!rate || !peak) return null;
-  const place = rate.km.from === km?.from && rate.km.to === km.to ? 'It' : `At ${kmText(rate.km)} it`;
-  return html('span', {}, ` ${place} was ${rateText(rate, unitOf(peak.kind))}, `, age(rate.to), ' ago.');
-}
 
 /** The alarm's rate, if it is rising now. @param {Alarm} alarm */
 const riseOf = ({ rate }) => (rate?.direction === 'rising' && now() - Date.parse(rate.to) < rateLasts ? rate : undefined);
@@ -71,20 +64,32 @@ function askAboutAlarm(alarm, length) {
   askAbout(length ? subregionsAt(length) : alarm.subregions, {
     ...(withinLimit ? { kind: peak.kind, above: '' } : null),
     ...(km ? { km: `${km.from}-${km.to}` } : null),
-    ...(rate && km && km.from <= middleOf(rate.km) && middleOf(rate.km) <= km.to ? { trend: `${rate.km.from}-${rate.km.to}` } : null),
+    ...(rate && km && contains(km, middleOf(rate.km)) ? { trend: `${rate.km.from}-${rate.km.to}` } : null),
     ...(end || during ? { last: '', from: new Date(Math.min(...[opened, during?.from ?? opened].map(Date.parse)) - 300000).toISOString(), to: end ?? '' } : null),
   });
 }
 
+/** The alarm's rate, if it is rising in the length that its title names. @param {Alarm} alarm */
+function ownRiseOf(alarm) {
+  const rise = riseOf(alarm);
+  return rise && !placesOf(alarm).others.some((km) => contains(km, middleOf(rise.km))) ? rise : undefined;
+}
+
+/** Names the lengths that an alarm's title only counts. @param {Alarm} alarm */
+export function othersText(alarm) {
+  const [{ others }, rise] = [placesOf(alarm), riseOf(alarm)];
+  return others.length > 0 && `Also at ${others.map((km) => `${lengthText(km)}${rise && contains(km, middleOf(rise.km)) ? ' (rising)' : ''}`).join('; ')}.`;
+}
+
 /** The length that an alarm's second line is about: from around its peak to where it is rising. @param {Alarm} alarm */
 function focusOf(alarm) {
-  const [core, rising] = [coreOf(alarm), riseOf(alarm)?.km];
+  const [core, rising] = [coreOf(alarm), ownRiseOf(alarm)?.km];
   return core && rising ? { from: Math.min(core.from, rising.from), to: Math.max(core.to, rising.to) } : core;
 }
 
 /** Opens the subregion in which the alarm is rising, or else that in which it is worst. @param {Alarm} alarm */
 function showSubregion(alarm) {
-  const rising = riseOf(alarm);
+  const rising = ownRiseOf(alarm);
   const subregion = rising ? Math.floor((1000 * middleOf(rising.km)) / status.length) : worstOf(alarm);
   const peak = alarm.peak?.subregion === subregion ? alarm.peak : undefined;
   openMap(subregion, peak?.sensor, peak?.km);
@@ -107,9 +112,11 @@ const acknowledgement = (ack) => html('p', { class: 'note', title: `${dated(ack.
 
 /** The second line. @param {Alarm} alarm */
 function gist(alarm) {
-  const { acknowledged: seen, acknowledgements, closed, peak, protects = [] } = alarm;
+  const { acknowledged: seen, acknowledgements, closed, peak } = alarm;
+  const { protects } = placesOf(alarm);
   const again = !seen && acknowledgements.length > 0;
-  const news = [peak && `${peakValue(peak)}${riseOf(alarm) ? ', rising' : ''}`, protects.length > 0 && `protects ${protects.join(' and ')}`, again && alarm.why, !peak && alarm.reason];
+  const news = [peak && `${peakValue(peak)}${ownRiseOf(alarm) ? ', rising' : ''}`, protects.length > 0 && `protects ${protects.join(' and ')}`,
+    again && alarm.why, othersText(alarm), !peak && alarm.reason];
   return html('p', { class: 'gist' },
     !seen && html('b', { class: 'new' }, again ? 'Asked again' : 'New'),
     html('span', { class: 'quiet' }, seen && '✓ ', closed && 'closed ', age(closed ?? (again ? alarm.raised : alarm.opened)), ' '),
@@ -126,7 +133,7 @@ function rest(alarm) {
     html('p', {}, html('b', {}, where.filter(Boolean).join(', ')), alarm.protects && `. It protects ${alarm.protects.join(' and ')}.`),
     alarm.late && html('p', {}, html('b', {}, lateText(alarm))),
     html('p', {}, [alarm.reason, alarm.detail].filter(Boolean).join(' ')),
-    alarm.peak && html('p', {}, peakText(alarm.peak), latestRate(alarm)),
+    alarm.peak && html('p', {}, peakText(alarm.peak)),
     lengthButtons(alarm),
     historyOf(alarm),
     recovered.length > 0 && html('p', { class: 'quiet' }, `Recovered: ${places(recovered)}.`),

@@ -27,11 +27,11 @@ async function fetchTrack(params) {
   const answer = await ask(params.kind).catch((error) => (error.status === 400 ? ask(params.kind === 'pressure' ? 'moisture' : 'pressure') : Promise.reject(error)));
   const readings = answer.readings.toSorted((a, b) => a.time.localeCompare(b.time));
   const latest = readings.at(-1);
-  // A rate is that of the last step, and needs eight readings. One sensor gives only four in the usual two minutes.
+  // A rate needs eight readings, and one sensor gives only four in the usual two minutes. So it is that of a long step, and names its times.
   const step = `${periodsForRate * status.period_seconds}s`;
   /** @type {Series | undefined} */
   const series = latest && await get('v1/series', { ...params, kind: answer.query.kind, subregions: String(latest.subregion), step }, 30000);
-  const rate = series?.subregions[0].rate;
+  const rate = series?.subregions[0].steps.findLast((s) => s.rate)?.rate;
   if (latest && !missingAfter(answer, readings)) return { answer, readings, asked, rate };
   /** @type {{sensors: Sensor[]}} */
   const { sensors } = await get('v1/sensors', { subregions: answer.subregions.map((p) => p.subregion).join() });

@@ -1,5 +1,6 @@
 // @ts-check
 // Where an alarm is along the levee. One alarm covers a block, so it may hold lengths that are far apart, and its km are only their hull.
+import { count } from './format.js';
 import { status } from './link.js';
 import { membersOf } from './runs.js';
 import { names } from './view.js';
@@ -10,7 +11,7 @@ import { names } from './view.js';
 const leastApart = 0.35;
 
 /** @param {KM} km @param {number} [point] */
-const contains = ({ from, to }, point = NaN) => from <= point && point <= to;
+export const contains = ({ from, to }, point = NaN) => from <= point && point <= to;
 
 /** @param {KM} km */
 export const middleOf = ({ from, to }) => (from + to) / 2;
@@ -66,9 +67,18 @@ export function lengthText(km) {
   return placeText({ km, stretches: stretches.map((s) => s.name), partly_in: partly.map((s) => s.name), stretch_km: own });
 }
 
-/** Where to send a patrol first, if more is known than the subregions. That is a length at the alarm's level. @param {Alarm} alarm */
-export function stretchOf(alarm) {
+/**
+ * Where to send a patrol first, and what that protects. It is a length at the alarm's level. The others are those apart from it.
+ * @param {Alarm} alarm @returns {{text: string, protects: string[], others: KM[]}}
+ */
+export function placesOf(alarm) {
   const all = lengthsOf(alarm);
   const [first = all[0]] = lengthsOf({ ...alarm, cells: alarm.cells?.filter((run) => run.level === alarm.level) });
-  return all.some((km) => km.from !== first.from || km.to !== first.to) ? `${lengthText(first)}, and more` : placeText(alarm);
+  if (all.every((km) => km.from === first.from && km.to === first.to)) return { text: placeText(alarm), protects: alarm.protects ?? [], others: [] };
+  const others = all.filter((km) => !contains(km, middleOf(first)));
+  const rest = others.length ? `+${count(others.length, 'place')}` : 'and around';
+  return { text: `${lengthText(first)} ${rest}`, protects: [...new Set(stretchesAt(first).flatMap((stretch) => stretch.protects ?? []))], others };
 }
+
+/** The level at which a length of a danger stands. @param {Alarm} alarm @param {KM} km */
+export const levelAt = (alarm, km) => (standing(alarm).some((run) => run.level === 'action' && contains(km, middleOf(run.km))) ? 'action' : 'warning');

@@ -2,10 +2,10 @@
 // The view's signals. Danger comes from the danger alarms and the values, and trust from
 // the labels; neither ever stands in for the other.
 import { messageOf } from './api.js';
-import { lateText, latestRate, peakText } from './card.js';
+import { lateText, othersText, peakText } from './card.js';
 import { byId, html, patch, update } from './dom.js';
-import { badge, clock, count, labels, number, places, unitOf } from './format.js';
-import { stretchOf } from './lengths.js';
+import { badge, clock, count, labels, number, places, rateText, unitOf } from './format.js';
+import { kmText, placesOf } from './lengths.js';
 import { age, lost, status } from './link.js';
 import { membersOf, parseRuns } from './runs.js';
 import { highShare, situation, widespread } from './situation.js';
@@ -78,6 +78,13 @@ const signal = (id, tone, headline, detail) =>
 /** So many dangers are named in the signal. The list of alarms has them all. */
 const dangersNamed = 2;
 
+/** A wide alarm's rate is that of its worst place, which need not be where its peak is. @param {Alarm} alarm */
+function latestRate({ rate, peak, km }) {
+  if (!rate || !peak) return null;
+  const place = rate.km.from === km?.from && rate.km.to === km.to ? 'It' : `At ${kmText(rate.km)} it`;
+  return html('span', {}, ` ${place} was ${rateText(rate, unitOf(peak.kind))}, `, age(rate.to), ' ago.');
+}
+
 /** A short list has only some of the open alarms, and counts the rest. */
 const openDangers = () => (situation.byDistrict.length ? situation.byDistrict.reduce((sum, d) => sum + (d.kinds.danger ?? 0), 0) : situation.dangers?.length ?? 0);
 
@@ -86,11 +93,13 @@ function nameDangers(hidden) {
   const [all, districts] = [openDangers(), situation.byDistrict.filter((d) => d.kinds.danger).length];
   const named = situation.dangers?.slice(0, dangersNamed) ?? [];
   /** @param {Alarm} alarm */
-  const placeOf = (alarm) => [view.whole && alarm.district, stretchOf(alarm), !alarm.km && places(alarm.subregions, 3)].filter(Boolean).join(', ');
+  const placeOf = (alarm) => [view.whole && alarm.district, placesOf(alarm).text, !alarm.km && places(alarm.subregions, 3)].filter(Boolean).join(', ');
   update(byId('danger'), [named, all, districts, hidden], () => [
     ...named.flatMap((alarm) => [
       html('p', { class: 'headline danger' }, `▲ Danger (${alarm.level}${alarm.late ? ', late' : ''}): ${placeOf(alarm)}`),
-      html('p', { class: 'brief' }, alarm.protects && html('b', {}, `It protects ${alarm.protects.join(' and ')}. `), lateText(alarm), alarm.peak && peakText(alarm.peak), latestRate(alarm)),
+      html('p', { class: 'brief' },
+        html('b', {}, placesOf(alarm).protects.length > 0 && `It protects ${placesOf(alarm).protects.join(' and ')}. `, othersText(alarm), ' '),
+        lateText(alarm), alarm.peak && peakText(alarm.peak), latestRate(alarm)),
     ]),
     html('p', {}, all > named.length && html('b', { class: 'danger' }, `▲ ${count(all, 'danger alarm')} in all${districts > 1 ? `, in ${districts} districts` : ''}. `), hidden),
   ]);

@@ -4,7 +4,7 @@ import { card, kinds, shortPlace } from './card.js';
 import { kmOf, locate, runsWithin } from './crest.js';
 import { byId, focusOn, html, patch, update } from './dom.js';
 import { count, measure, unitOf } from './format.js';
-import { lengthsOf, middleOf, subregionsAt } from './lengths.js';
+import { contains, lengthsOf, levelAt, middleOf, subregionsAt } from './lengths.js';
 import { status } from './link.js';
 import { holds } from './runs.js';
 import { situation, worstOf } from './situation.js';
@@ -15,6 +15,8 @@ import { names, showView, view } from './view.js';
 /** @import {Alarm} from './types.js' */
 
 /** Something to put on the map. Its box is the pixels that it takes, from its point. @typedef {{key: string, at: L.LatLng, box: L.Bounds, content: Child}} Mark */
+
+/** The place of a pin. Its alarms are gravest first, and it is the nth point of the first. @typedef {{at: L.LatLng, pixel: L.Point, nth: number, level?: string, alarms: Alarm[]}} Spot */
 
 /** Alarms that are nearer than so many pixels share a pin. */
 const pinRoom = 34;
@@ -53,8 +55,8 @@ export function watchPicked() {
   byId('picked').onkeydown = (event) => event.key === 'Escape' && closePicked();
 }
 
-/** @param {Alarm[]} alarms gravest first @param {L.LatLng} at @param {number} nth @returns {Mark} */
-function pin(alarms, at, nth) {
+/** @param {Spot} spot @returns {Mark} */
+function pin({ alarms, at, nth, level = '' }) {
   const [worst] = alarms;
   const [tone, title] = kinds[worst.kind] ?? ['', `? ${worst.kind}`];
   const unseen = alarms.some((alarm) => !alarm.acknowledged);
@@ -66,7 +68,7 @@ function pin(alarms, at, nth) {
     focusOn(byId('picked').querySelector('[data-key=readings]') ?? byId('picked'));
   };
   const label = `${title.slice(2)}: ${shortPlace(worst)}${alarms.length > 1 ? `, and ${count(alarms.length - 1, 'more alarm')}` : ''}${unseen ? ', not acknowledged' : ''}`;
-  const content = html('button', { class: `pin ${tone} ${worst.level ?? ''}${unseen ? ' unseen' : ''}`, 'aria-label': label, title: label, onclick },
+  const content = html('button', { class: `pin ${tone} ${level}${unseen ? ' unseen' : ''}`, 'aria-label': label, title: label, onclick },
     title[0], alarms.length > 1 && html('small', {}, alarms.length));
   return { key: `pin ${worst.id} ${nth}`, at, box: L.bounds([-15, -42], [15, -6]), content };
 }
@@ -86,24 +88,27 @@ function pointsOf(alarm) {
   const shown = alarm.subregions.filter((s) => holds(view.runs, s));
   const subregion = worstOf(shown.length ? { ...alarm, subregions: shown } : alarm);
   const peak = alarm.peak?.subregion === subregion ? alarm.peak.km : undefined;
-  const others = lengthsOf(alarm).filter((km) => (peak === undefined ? !subregionsAt(km).includes(subregion) : peak < km.from || km.to < peak));
-  return [locate(subregion, peak), ...others.map((km) => locate(Math.floor((1000 * middleOf(km)) / status.length), middleOf(km)))];
+  const others = lengthsOf(alarm).filter((km) => (peak === undefined ? !subregionsAt(km).includes(subregion) : !contains(km, peak)));
+  return [
+    { at: locate(subregion, peak), level: alarm.level },
+    ...others.map((km) => ({ at: locate(Math.floor((1000 * middleOf(km)) / status.length), middleOf(km)), level: alarm.level && levelAt(alarm, km) })),
+  ];
 }
 
 /** @param {L.Map} map @returns {Mark[][]} the pins, and then their captions */
 function alarmMarks(map) {
-  /** A spot's nth says which of its first alarm's points it is. @type {{at: L.LatLng, pixel: L.Point, nth: number, alarms: Alarm[]}[]} */
+  /** @type {Spot[]} */
   const spots = [];
   for (const alarm of situation.open.filter((a) => a.subregions.length > 0)) {
-    pointsOf(alarm).forEach((at, nth) => {
+    pointsOf(alarm).forEach(({ at, level }, nth) => {
       if (!at) return;
       const pixel = map.latLngToContainerPoint(at);
       const near = spots.find((spot) => spot.pixel.distanceTo(pixel) < pinRoom);
-      if (!near) spots.push({ at, pixel, nth, alarms: [alarm] });
-      else if (!near.alarms.includes(alarm)) near.alarms.push(alarm);
+      if (!near) spots.push({ at, pixel, nth, level, alarms: [alarm] });
+      else Object.assign(near, { alarms: [...new Set([...near.alarms, alarm])], level: level === 'action' ? level : near.level });
     });
   }
-  return [spots.map(({ alarms, at, nth }) => pin(alarms, at, nth)), spots.flatMap(({ alarms, at, nth }) => (nth === 0 ? caption(alarms[0], at) : []))];
+  return [spots.map(pin), spots.flatMap(({ alarms, at, nth }) => (nth === 0 ? caption(alarms[0], at) : []))];
 }
 
 /**

@@ -13,7 +13,7 @@
  *   role: string, token_name?: string, token_district?: string, now: string, watermark: string, start: string, subregions: number, sensors: number,
  *   period_seconds: number, length: number, width: number, limits: Record<string, Limits>, nodes: StorageNode[]}} Status
  */
-/** @typedef {{edition: number, stretches: {name: string, subregions: number[], km?: number, protects?: string}[], districts: {name: string, subregions: string}[]}} Settings */
+/** @typedef {{edition: number, breaks: number[], stretches: {name: string, subregions: number[], km?: number, protects?: string}[], districts: {name: string, subregions: string}[]}} Settings */
 /** @typedef {{shard_size: number, replicas: number, control: string[], gateways: string[]}} Servers */
 /**
  * @typedef {{made_up: boolean,
@@ -37,7 +37,7 @@
 /** @typedef {{sensor: number, subregion: number, time: string, value: number, km?: number}} Reading */
 /** @typedef {{kind: string, unit: string, km?: string, sensors?: string}} Question */
 /** @typedef {{direction: 'rising' | 'falling' | 'steady' | 'unclear', per_minute: number, margin: number, from: string, to: string}} Rate */
-/** @typedef {{from: string, to: string, label: Label, reason?: string, count: number, lowest: number | null, mean: number | null, highest: number | null}} Step */
+/** @typedef {{from: string, to: string, label: Label, reason?: string, count: number, lowest: number | null, mean: number | null, highest: number | null, rate?: Rate}} Step */
 /** @typedef {{reporting: number, over: number, silent: number, retired: number, revoked: number, unlocated?: number}} Census */
 /** @typedef {{sensor: number, subregion: number, time: string | null, value: number | null, band?: Band, km?: number}} LastReading */
 /**

@@ -15,7 +15,7 @@ import { setServers } from './servers.js';
 const mostInDetail = 400;
 
 /** The network's named places, as of an edition of its settings. @type {Omit<Settings, 'districts'> & {districts: {name: string, subregions: number[]}[]}} */
-export let names = { edition: -1, stretches: [], districts: [] };
+export let names = { edition: -1, stretches: [], districts: [], breaks: [] };
 
 /**
  * Its key stands for it in the address, and its params in a request. Its signal aborts when the page leaves it.
@@ -101,8 +101,8 @@ async function renewNames() {
   // Without the list of servers, every request goes to the process in use, which passes it on.
   get('v1/servers').then(setServers, () => {});
   /** @type {Settings} */
-  const { edition, stretches, districts } = await get('v1/settings');
-  names = { edition, stretches, districts: districts.map(({ name, subregions }) => ({ name, subregions: membersOf(parseRuns(subregions)) })) };
+  const { edition, stretches, districts, breaks } = await get('v1/settings');
+  names = { edition, stretches, breaks, districts: districts.map(({ name, subregions }) => ({ name, subregions: membersOf(parseRuns(subregions)) })) };
   if (view) settle();
   dispatchEvent(new Event('names'));
 }
