@@ -769,6 +769,15 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [A share for every lane](lanes.md)
 - [Lists and actions ask only the shards near them](local-actions.md)
 - [The interface between a gateway and a shard](gateway-interface.md)
+- [One fan-out](fan-out.md)
+- [Shards that know only their neighbours](neighbours.md)
+- [Why an answer waits for its slower backup](slower-backup.md)
+- [Where processes run](placement.md)
+- [A standby takes over a lost shard](standby.md)
+- [Alarms as cells, in service](cells.md)
+- [A desk for each district, and levees apart](districts.md)
+- [The map](map.md)
+- [The surge on many machines](surge-at-full-size.md)
 - [Sealed backups](sealed-backups.md)
 - [Counting a late first sending as lost](late-first-sendings.md)
 - [Holding 0.7.0 against its promises in a deep flood](promise-check-0.7.0.md)
