@@ -223,6 +223,8 @@ func TestWhichReplicaAnswersAndHowSoon(t *testing.T) {
 		"the second is at a poor site": {first: func(p *process) { p.rank, p.pulse.Rank = message.Behind, message.CutOff },
 			second: func(p *process) { p.trip, p.work, p.pulse.RoundTrip = 250*time.Millisecond, time.Second, time.Second }, known: 20 * time.Second, want: Answered, within: deadline + 3*soon, asked: 2},
 		"the first is of no use": {first: func(p *process) { p.rank = message.CutOff }, second: func(p *process) { p.work = time.Second }, want: Answered, control: 1, within: patience, asked: 2},
+		"both are cut off": {first: func(p *process) { p.rank, p.pulse.Rank = message.CutOff, message.CutOff },
+			second: func(p *process) { p.work, p.pulse.Rank = time.Minute, message.CutOff }, known: time.Second, want: Answered, within: deadline + 3*soon, asked: 2},
 		"the second sleeps": {first: func(p *process) { p.dead = true }, second: func(p *process) { p.pulse.Rank = message.Asleep }, known: time.Second,
 			want: Unreached, within: soon},
 		"both wait for a dead node": {first: func(p *process) { p.work = deadline }, second: func(p *process) { p.work = deadline }, want: Answered, within: deadline + soon, asked: 1},

@@ -131,16 +131,18 @@ func (c *Core) isOverdue(now steady.Time, l *leg) bool {
 		return false
 	}
 	patience := c.patienceOf(l)
-	if l.reply.Outcome == Answered && isOfUse(&l.reply.Head) {
+	if l.reply.Outcome == Answered && !l.mayGainMuch() {
 		// A second opinion gets as long as the first took, or as a dead storage node would take the first replica.
 		patience = l.answeredAfter + max(l.answeredAfter, c.Deadline+storageTrips*l.answeredTrip) + deadlineSlack
 	}
 	return now.Sub(l.flight.sentAt) >= patience
 }
 
-// isOfUse reports whether a reply is likely to have nearly all that a better one would, though its replica doubts it.
-func isOfUse(head *message.Head) bool {
-	return head.Rank < message.CutOff && head.Doubts&api.MayLackRecords == 0
+// mayGainMuch reports whether the reply so far is of little use, and a replica that is being waited for is not cut off itself.
+func (l *leg) mayGainMuch() bool {
+	head := &l.reply.Head
+	ofLittleUse := head.Rank >= message.CutOff || head.Doubts&api.MayLackRecords != 0
+	return ofLittleUse && slices.ContainsFunc(l.attempts, func(a *attempt) bool { return a.replica.rank() < message.CutOff })
 }
 
 func (c *Core) ask(now steady.Time, l *leg, r *replica) {
