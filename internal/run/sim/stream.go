@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/judge/loadgen"
@@ -62,14 +64,29 @@ func (st *streamClient) tick() {
 	c.rounds++
 	x := st.sim.newExchange(st.Query, func(x *loadgen.Exchange) {
 		c.rounds--
-		// As a server does, a process that is short of CPU drops a round that it has held up.
-		heldUp := c.entry.core != nil && x.Received.Sub(x.Sent) >= api.LabelPatience
-		if x.Answer != nil && st.connection == c && c.alive() && !heldUp {
+		if x.Answer != nil && st.connection == c && c.alive() && !c.isStale(x) {
 			st.confirm(round, x.Answer)
 		}
 	})
 	x.round = round
 	x.sendTo(c.entry)
+}
+
+// isStale reports whether a server would give a round no label. It drops one that its own shortage of CPU
+// has held up, or that has waited for other shards for longer than the links to storage explain.
+func (c *connection) isStale(x *loadgen.Exchange) bool {
+	const tripsAllowed = 4
+	took := x.Received.Sub(x.Sent)
+	if c.entry.core != nil {
+		return took >= api.LabelPatience
+	}
+	var trip time.Duration
+	for _, h := range c.entry.sim.storage {
+		if h.backhaul != nil {
+			trip = max(trip, h.backhaul.RoundTrip)
+		}
+	}
+	return len(c.sources) > 1 && took >= api.LabelPatience+tripsAllowed*trip
 }
 
 func (st *streamClient) connect() {
