@@ -95,8 +95,14 @@ func (c *Client) order(subregions []int) []*server {
 			well = append(well, s)
 		}
 	}
-	if len(own) == 0 {
-		own = c.standbyIfAwake(f, shard)
+	if shard < len(f.standbys) {
+		// One that may sleep is a last resort, and gets no checks while a replica is well. One that has only marked a list is shunned too.
+		switch standby := f.standbys[shard]; {
+		case len(own) == 0 && !c.shunned(standby):
+			own = append(own, standby)
+		case len(own) == 0 || standby.well():
+			far = append(far, standby)
+		}
 	}
 	return slices.Concat(own, busy, well, shunned, silent, far)
 }

@@ -43,15 +43,6 @@ func (c *Client) forReading(subregions []int) []*server {
 	return slices.Concat(well, shunned, c.order(subregions), silent)
 }
 
-// standbyIfAwake returns a shard's standby, unless it has refused and not been found ready since. It is for a
-// shard whose replicas have all failed, so that a sleeping standby gets no checks.
-func (c *Client) standbyIfAwake(f *fleet, shard int) []*server {
-	if shard >= len(f.standbys) || c.shunned(f.standbys[shard]) {
-		return nil
-	}
-	return f.standbys[shard : shard+1]
-}
-
 // Servers returns where the network's control processes, standbys and gateways are.
 func (c *Client) Servers(ctx context.Context) (*api.Servers, error) {
 	return get[api.Servers](ctx, c, "/v1/servers", nil, nil)

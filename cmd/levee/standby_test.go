@@ -1,12 +1,14 @@
 package main
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/client"
 )
 
 func aStandbyTakesOverAndHandsBack(t *testing.T) {
@@ -21,9 +23,24 @@ func aStandbyTakesOverAndHandsBack(t *testing.T) {
 		t.Fatal("the standby is awake beside its replicas")
 	}
 
+	config, err := client.ReadConfig(r.dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.Token = regexp.MustCompile(`[A-Z2-7]{26}`).FindString(levee(t, 0, "tokens", "add", "dana", "--role", "viewer", "--dir", r.dir))
+
 	r.fault("wipe control 0")
 	r.fault("kill control 1")
 	r.requireRows(before)
+	eventually(t, "an answer to a new client with a named token", func() bool {
+		c, err := client.New(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		_, err = c.Query(t.Context(), recent(0))
+		return err == nil
+	})
 	var news api.Alarm
 	eventually(t, "an alarm that the shard is on its standby", func() bool {
 		list, err := r.client.Alarms(t.Context())

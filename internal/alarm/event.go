@@ -43,7 +43,7 @@ type Extent struct {
 	Level, Size int `cbor:",omitempty"`
 }
 
-// The levels of a node-down alarm. One that goes from impaired to down asks again.
+// The levels of a node-down alarm. One that goes from impaired to down asks again. So does a control-down alarm once a whole shard is down.
 const (
 	LevelImpaired = iota + 1
 	LevelDown

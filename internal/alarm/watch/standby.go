@@ -12,13 +12,13 @@ import (
 const shiftCause = "standby in use"
 
 // WatchShift must be called once a heartbeat by a standby that is awake, with how many of its shard's replicas are well.
-// It waits until the process has caught up, since an earlier start may have raised the alarm.
+// That speaks for the alarm, above the news of single processes. It waits until the process has caught up, since an earlier start may have raised the alarm.
 func (w *Watcher) WatchShift(well int) {
 	if !w.process.Ready() || well == w.plan.Replicas {
 		return
 	}
 	owned := w.layout.Owned
-	w.office.Raise(w.layout.Keeper(), alarm.Finding{Kind: api.ControlDown, Cause: shiftCause, Process: message.ControlAddr(w.index).String(),
+	w.office.Raise(w.layout.Keeper(), alarm.Finding{Kind: api.ControlDown, Cause: shiftCause, Extent: alarm.Extent{Level: alarm.LevelDown}, Process: message.ControlAddr(w.index).String(),
 		Reason: fmt.Sprintf("Subregions %v have lost their replicas.%s", api.Span(owned.First, owned.Last), w.onStandby(w.index))})
 }
 
