@@ -91,10 +91,12 @@ func (c *Client) forwardTo(s *server, r *http.Request, body *watchedBody, change
 	return resp, nil
 }
 
-// cancelIfSilent keeps checking a server until it has replied to a request.
+// cancelIfSilent keeps checking a server until it has replied to a request. It checks the others too, since they may hang for the same cause.
 func (c *Client) cancelIfSilent(s *server, replied <-chan struct{}, cancel context.CancelCauseFunc) {
 	for !s.silent() {
-		c.check(s)
+		for _, each := range c.fleet.Load().servers {
+			c.check(each)
+		}
 		select {
 		case <-replied:
 			return

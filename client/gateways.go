@@ -40,7 +40,11 @@ func (c *Client) forReading(subregions []int) []*server {
 			shunned = append(shunned, s)
 		}
 	}
-	return slices.Concat(well, shunned, c.order(subregions), silent)
+	// Only the first few servers are tried once any has answered, and a control process must be among them. It
+	// tries the other gateways itself, and has a status of its own if they all hang.
+	gateways := append(well, shunned...)
+	few := min(len(gateways), 2)
+	return slices.Concat(gateways[:few], c.order(subregions), gateways[few:], silent)
 }
 
 // Servers returns where the network's control processes, standbys and gateways are.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/client"
 	"example.com/levee/internal/ledger/query"
 )
 
@@ -132,21 +131,38 @@ func (s *Server) surveyForControl(c *call) error {
 	return c.writeJSON(http.StatusOK, &found)
 }
 
-// askGatewayForSurvey has only the shards nearby if no gateway answers.
-func (s *Server) askGatewayForSurvey(c *call, q surveyQuery) (found survey) {
-	ctx, cancel := context.WithTimeout(c.Context(), 3*s.peers.patience+storageTrips*s.fan.RoundTrip())
+// fetchSurvey asks as Forward does, which does not wait for gateways that are known to hang.
+func (s *Server) fetchSurvey(c *call, q surveyQuery) (found survey, err error) {
+	ctx, cancel := context.WithTimeout(c.Context(), writePatience)
 	defer cancel()
+	known := s.peers.clients()
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, surveyPath+"?"+onBehalfOf(c.client), nil) // its parts are well formed
+	request.Header.Set("Authorization", "Bearer "+known.token)
 	body, _ := json.Marshal(q) // numbers cannot fail
-	reply, err := s.peers.clients().toGateways.Do(ctx, http.MethodPost, surveyPath+"?"+onBehalfOf(c.client), body)
-	if err == nil && client.Decode(reply.Body, &found) == nil {
+	resp, err := known.toGateways.Forward(request, body, false)
+	if err != nil {
+		return found, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return found, fmt.Errorf("the gateway has answered %s", resp.Status)
+	}
+	err = json.NewDecoder(resp.Body).Decode(&found)
+	return found, err
+}
+
+// askGatewayForSurvey has only the shards nearby if no gateway answers.
+func (s *Server) askGatewayForSurvey(c *call, q surveyQuery) survey {
+	if found, err := s.fetchSurvey(c, q); err == nil {
 		return found
 	}
-	found = survey{Nodes: []api.Node{}, Behind: true}
+	found := survey{Nodes: []api.Node{}}
 	for _, share := range query.Split(s.Plan, q.Subregions) {
 		part := s.unsurveyed(share, "no gateway answered", api.ControlUnknown)
 		if s.peers.isBeside(share.Shard) {
 			part = s.askForSurvey(c, surveyQuery{share.Subregions, q.Brief, q.Polled})
 		}
+		found.Behind = found.Behind || part.Behind
 		found.Nodes, found.Controls = append(found.Nodes, part.Nodes...), append(found.Controls, part.Controls...)
 	}
 	for number, address := range s.peers.clients().config.Gateways {
