@@ -9,6 +9,8 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/api"
@@ -64,13 +66,13 @@ func (s *Server) sendStore(c *call, pack func(archive *tar.Writer, dir string) e
 	s.Node.BeginBackup(s.Now())
 	keeping, cancel := context.WithTimeout(c.Context(), backupPatience+time.Second)
 	defer cancel()
-	unreached := s.revisionSync.withAll(c.Context())
+	lacksRevisions := s.mayLackRevisions(c.Context(), s.revisionSync.withAll(c.Context()))
 	pending, err := s.catchUpForBackup(c.Context())
 	if err != nil {
 		return err
 	}
 	unsure := slices.Sorted(slices.Values(append(pending.Unsure(), pending.Unlevel()...)))
-	if owned := s.Plan.Owned(s.Index); !s.keeper.CatchUp(keeping, s.loggedActions()) || s.mayLackRevisions(unreached) {
+	if owned := s.Plan.Owned(s.Index); !s.keeper.CatchUp(keeping, s.loggedActions()) || lacksRevisions {
 		unsure = api.Span(owned.First, owned.Last)
 	}
 	s.Node.Checkpoint()
@@ -107,11 +109,28 @@ func (s *Server) loggedActions() (actions []api.Action) {
 }
 
 // mayLackRevisions reports whether a change may have been confirmed on just two control disks, of which each is unreached or has since been replaced.
-func (s *Server) mayLackRevisions(unreached []int) bool {
-	unheard := s.andRefilled(unreached)
-	return slices.ContainsFunc(unreached, func(a int) bool {
-		return slices.ContainsFunc(unheard, func(b int) bool { return s.Plan.ConfirmTogether(a, b) })
-	})
+// It asks each partner of an unreached process, since this process knows nothing about the disks of shards that it does not watch.
+func (s *Server) mayLackRevisions(ctx context.Context, unreached []int) bool {
+	partnersUnreached := func(b int) bool {
+		return slices.ContainsFunc(unreached, func(a int) bool { return s.Plan.ConfirmTogether(a, b) })
+	}
+	if slices.ContainsFunc(unreached, partnersUnreached) || partnersUnreached(s.Index) && s.Node.MayHaveLostRevisions() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.peers.patience)
+	defer cancel()
+	var refilled atomic.Bool
+	var asking sync.WaitGroup
+	for _, index := range s.peers.othersThat(partnersUnreached) {
+		asking.Go(func() {
+			reply, err := s.peers.clients().of(index).Do(ctx, http.MethodGet, "/readyz", nil)
+			if err != nil || reply.Header.Get(refilledHeader) != "" {
+				refilled.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return refilled.Load()
 }
 
 // catchUpForBackup returns a query about every owned subregion that is ready. It asks again for as long as that may help.

@@ -99,6 +99,7 @@ func (w *controlStates) forget(index int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.states[index] = unasked(index)
+	delete(w.kept, index)
 }
 
 func unasked(index int) api.Control {

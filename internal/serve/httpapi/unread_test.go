@@ -64,7 +64,7 @@ func TestTheOperatorLogIsInDoubtOnlyWhileTwoThatCanConfirmARevisionAreSilent(t *
 			w.servers[0].peers.check(t.Context(), control)
 		}
 		w.eventually(fmt.Sprint("the log may lack ", step.want), func() bool {
-			return slices.Equal(must(w.client(0).Actions(t.Context(), 3, 4)).Unreachable, step.want) && w.servers[0].mayLackRevisions(step.killed) == (step.want != nil)
+			return slices.Equal(must(w.client(0).Actions(t.Context(), 3, 4)).Unreachable, step.want) && w.servers[0].mayLackRevisions(t.Context(), step.killed) == (step.want != nil)
 		})
 	}
 }
@@ -80,7 +80,7 @@ func TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDi
 					w.servers[asked].peers.check(t.Context(), other)
 				}
 				return w.servers[2].unready() == nil && len(w.servers[2].presentDoubts()) == 0 &&
-					slices.Equal(must(w.client(asked).Actions(t.Context(), 3, 4)).Unreachable, want) && w.servers[asked].mayLackRevisions([]int{1}) == (len(want) > 1)
+					slices.Equal(must(w.client(asked).Actions(t.Context(), 3, 4)).Unreachable, want) && w.servers[asked].mayLackRevisions(t.Context(), []int{1}) == (len(want) > 1)
 			})
 		}
 	}
@@ -89,7 +89,7 @@ func TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDi
 		w.later(func() { w.restart(2); close(done) })
 		<-done
 	}
-	if !w.servers[0].mayLackRevisions([]int{1, 2}) {
+	if !w.servers[0].mayLackRevisions(t.Context(), []int{1, 2}) {
 		t.Error("two shards' processes are silent, and the revisions are not in doubt")
 	}
 	w.kill(1)
@@ -126,7 +126,7 @@ func TestRevisionsAreInDoubtWhileAReplicaIsSilentAndItsTwinHasANewDisk(t *testin
 				for _, other := range w.servers[asked].peers.others() {
 					w.servers[asked].peers.check(t.Context(), other)
 				}
-				return w.servers[2].unready() == nil && w.servers[asked].mayLackRevisions([]int{3}) == wiped
+				return w.servers[2].unready() == nil && w.servers[asked].mayLackRevisions(t.Context(), []int{3}) == wiped
 			})
 		}
 	}
