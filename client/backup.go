@@ -51,7 +51,11 @@ func (c *Client) backup(ctx context.Context, control int, r request, read func(i
 		body, _ := io.ReadAll(resp.Body)
 		return nil, problemIn(resp.StatusCode, body)
 	}
-	if got, want := resp.Header.Get(api.ShardHeader), strconv.Itoa(control/fleet.replicas); got != "" && fleet.replicas < len(servers) && got != want {
+	shard := control / fleet.replicas
+	if control >= len(fleet.servers) { // the standbys are listed by shard
+		shard = control - len(fleet.servers)
+	}
+	if got, want := resp.Header.Get(api.ShardHeader), strconv.Itoa(shard); got != "" && fleet.replicas < len(servers) && got != want {
 		return nil, fmt.Errorf("%s is a process of shard %s, not of shard %s: this list of the servers is out of date", servers[control].base, got, want)
 	}
 	if text := resp.Header.Get(api.UnsureHeader); text != "" {
