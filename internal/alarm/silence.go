@@ -64,6 +64,11 @@ func Clustered(sensors roster.Density, now roster.Time, s int, silent, beside []
 	})
 }
 
+// ManyAbsent is Clustered for the sensors that a roll call lacks, each with the date of its last answer. A roll has no places, so no patch shows.
+func ManyAbsent(sensors roster.Density, s int, absent []api.Sensor) bool {
+	return len(absent) >= max(burstSensors, sensors.In(s)/wornOneIn) || crowded(absent, s, burstSensors, burstTime)
+}
+
 // BreakLasts returns for how long the chain of sensors through a subregion can stay broken with nothing wrong.
 func BreakLasts(sensors roster.Density, s int) time.Duration {
 	if sensors.Thin(s) {
@@ -81,6 +86,11 @@ const either = "At least %d of the sensors last heard in subregion %d are unhear
 // CrowdedOutFinding is SilenceFinding for sensors whose node is out, and whose detour cannot take all their reports.
 func CrowdedOutFinding(s, unheard int) Finding {
 	return Finding{Kind: api.Silence, Extent: Extent{Size: unheard}, Reason: fmt.Sprintf(either, unheard, s, "Their storage node is out and the way to its neighbours is crowded")}
+}
+
+// AbsentFinding is SilenceFinding for sensors whose node is out, and that their neighbours' roll calls lack.
+func AbsentFinding(s, unheard int) Finding {
+	return Finding{Kind: api.Silence, Extent: Extent{Size: unheard}, Reason: fmt.Sprintf(either, unheard, s, "Their neighbours have no word of them either, but their storage node is out")}
 }
 
 // SilenceFinding says what is known of a cluster of sensors in subregion s. So many are unheard, and
@@ -137,7 +147,8 @@ func RadioPatience(sensors roster.Density, s int) time.Duration {
 
 // Locate gives a silence's finding its cells, from where its sensors were last heard. A cell is open
 // if it has a part of a patch, so that sensors which die one by one beside a cluster ask nobody. Each further patch in it is a step.
-func (f *Finding) Locate(plan *roster.Plan, s int, unheard []api.Sensor) {
+// So many more have strayed from there, and may be anywhere in the subregion.
+func (f *Finding) Locate(plan *roster.Plan, s int, unheard []api.Sensor, strayed int) {
 	unheard = slices.DeleteFunc(slices.Clone(unheard), func(o api.Sensor) bool { return o.LastHeard == nil })
 	slices.SortFunc(unheard, func(a, b api.Sensor) int { return cmp.Compare(a.X, b.X) })
 	counts, inPatch := make([]int, plan.Cells()), make([]bool, plan.Cells())
@@ -148,6 +159,9 @@ func (f *Finding) Locate(plan *roster.Plan, s int, unheard []api.Sensor) {
 		}
 	}
 	f.Cells, f.Along = cell.None(plan.Cells()), Along(plan, s)
+	if strayed >= patchSensors {
+		f.Cells, f.KM = f.Cells.With(0, cell.Step(strayed/patchSensors)), f.KM.Join(f.Along)
+	}
 	for c, count := range counts {
 		if inPatch[c] {
 			f.Cells = f.Cells.With(1+c, cell.Step(count/patchSensors))

@@ -129,7 +129,7 @@ func TestASilencesCellsAreThoseOfItsPatches(t *testing.T) {
 			unheard = append(unheard, api.Sensor{Subregion: 1, X: x, LastHeard: new(api.Time(1))})
 		}
 		f := silence(len(unheard))
-		if f.Locate(plan, 1, unheard); f.Cells != want {
+		if f.Locate(plan, 1, unheard, 0); f.Cells != want {
 			t.Errorf("at %v m, the cells are %q", places, f.Cells)
 		}
 	}

@@ -11,8 +11,8 @@ func studyDrowningCommand() *cobra.Command {
 		Use:   "drowning",
 		Short: "Time the silence alarm for drowned sensors, in floods and outages",
 		Long: `Drowning kills some of a subregion's sensors, or none, in a storm, a deep flood, an outage
-of its storage node, or both. It prints how soon a silence alarm opens, how soon it says that the
-sensors have stopped, and how often one opens with nobody dead. Each seed takes about four core-minutes.`,
+of its storage node or of five, or both. It prints how soon a silence alarm opens, how soon it says that the
+sensors have stopped, and how often one opens with nobody dead. Each seed takes about ten core-minutes.`,
 		Example: "  levee study drowning --only nobody --seeds 20",
 		Args:    cobra.NoArgs,
 	}

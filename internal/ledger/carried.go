@@ -26,6 +26,11 @@ func (l *Ledger) Vouched(d report.Digest) bool {
 	return d.Possible(l.plan) && l.DigestOf(d.Claim) == d
 }
 
+// OpenRoll is Roll.Open, for one that is Possible.
+func (l *Ledger) OpenRoll(r *report.Roll, now roster.Time) (sealed roster.Time, genuine bool) {
+	return r.Open(l.plan, now, l.ring.For(r.Sealer()))
+}
+
 // DigestOf returns a claim with its sensor's tag.
 func (l *Ledger) DigestOf(c report.Claim) report.Digest { return c.Digest(l.ring.For(c.Sensor)) }
 

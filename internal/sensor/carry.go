@@ -58,6 +58,15 @@ func (s *Sensor) boardTrain(now roster.Time, e *entry) {
 	}
 }
 
+// receiptOverdue reports whether a reading has gone without a receipt for longer than loss explains. While others get theirs, that takes two.
+func (s *Sensor) receiptOverdue(now roster.Time) bool {
+	const patience = 8 * time.Second
+	lastReading := s.nextAt.Add(-s.plan.Period)
+	return s.unreceipted > 1 || s.unreceipted == 1 && now.Sub(lastReading) >= patience && !s.router.ReceiptsPass(now)
+}
+
+func (r *routed) Overdue(now roster.Time) bool { return (*Sensor)(r).receiptOverdue(now) }
+
 func (r *routed) Unheard() bool { return r.unheard >= quietAfter && !r.primaryAlone && !r.crowded }
 
 func (r *routed) Receipted() bool { return r.everReceipted && r.unreceipted == 0 }

@@ -43,6 +43,8 @@
 // check one bit, so junk is halved at about every hop. When a train is full, the neighbours that brought digests
 // take turns, and so do the subregions.
 //
+// A train of its own calls the roll of the living about once a period: see package routing.
+//
 // # Limits of trains
 //
 //   - The keys for stamps cannot be replaced, and captured sensors may pool them: 36 know about 14 of the 16 bits. A

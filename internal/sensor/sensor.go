@@ -86,6 +86,9 @@ func (s *Sensor) Wake(now roster.Time) {
 		s.gauge.fade()
 	}
 	s.resend(now)
+	if s.receiptOverdue(now) {
+		s.router.CallRoll(now)
+	}
 	s.router.Wake(now)
 	s.armed = 0
 	s.arm()
@@ -154,7 +157,7 @@ func (s *Sensor) takeReading(now roster.Time, period roster.Period) {
 	switch b := s.announcement(now, e); {
 	case e.alarming && !s.gauge.flood() && !s.onlyProbes(now, true):
 		s.announce(now, e, b, firstCouriers)
-	case e.alarming || s.router.Affords(now, routing.Own):
+	case e.alarming || s.router.Affords(now, routing.Own) || s.receiptOverdue(now): // in an outage, the beacon is all that shows it to live
 		s.announce(now, e, b, 0)
 	}
 	if e.header.HasReading || !e.block.Empty() {
@@ -183,6 +186,8 @@ type routed Sensor
 func (r *routed) Locate(now roster.Time) transceiver.Fix { return r.instruments.Locate(now) }
 
 func (r *routed) Stamper() *keys.Stamper { return &r.stamper }
+
+func (r *routed) Key() *keys.MAC { return r.own }
 
 func (r *routed) Handed(now roster.Time, h *report.Header, next transceiver.Addr, forPrimary bool) {
 	if forPrimary && !r.router.HeldUp(now, h) {

@@ -29,6 +29,7 @@ type carriedDigests struct {
 	sendAt           steady.Time
 	repeats          report.Repeats
 	ration, standbys catchup.Ration
+	rolls            catchup.Ration
 	// passed are those that it has passed on, oldest first.
 	passed []passedDigest
 	// sinceNewLeader counts the last of those, which went since it last got a new leader.
@@ -66,7 +67,8 @@ func (n *Node) repeatDue() steady.Time {
 
 func newCarriedDigests() carriedDigests {
 	return carriedDigests{sendAt: steady.Never, repeats: report.Repeats{Size: 2048},
-		ration: catchup.Ration{PerSecond: carriedPerSecond, Saved: steady.Stall}, standbys: catchup.Ration{PerSecond: standbysPerSecond, Saved: steady.Stall}}
+		ration: catchup.Ration{PerSecond: carriedPerSecond, Saved: steady.Stall}, standbys: catchup.Ration{PerSecond: standbysPerSecond, Saved: steady.Stall},
+		rolls: catchup.Ration{PerSecond: rollsPerSecond, Saved: time.Minute}}
 }
 
 // Carry takes a wagon's digests from the node's gateway.

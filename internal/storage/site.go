@@ -20,6 +20,7 @@ type Machine interface {
 	Peer
 	Hear(now roster.Time, encoded []byte)
 	Carry(now roster.Time, load []report.Carried)
+	CarryRolls(now roster.Time, rolls []report.Roll)
 	Reached(now roster.Time)
 }
 
@@ -43,6 +44,7 @@ func OpenSite(now roster.Time, o Options, port transceiver.Port, open Opener) (*
 	var node Machine
 	gateway := routing.NewGateway(o.Plan, o.Index, port, func(now roster.Time, encoded []byte) { node.Hear(now, encoded) })
 	gateway.Unload = func(now roster.Time, load []report.Carried) { node.Carry(now, load) }
+	gateway.UnloadRolls = func(now roster.Time, rolls []report.Roll) { node.CarryRolls(now, rolls) }
 	hailer := routing.NewHailer(gateway, func(now roster.Time) { node.Reached(now) })
 	o.Air, o.Hail = hailer.Acknowledge, hailer.Hail
 	node, err := open(now, o)

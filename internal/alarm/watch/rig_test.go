@@ -9,6 +9,7 @@ import (
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/ledger/availability"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/shard/parttest"
@@ -45,6 +46,13 @@ func (r *rig) stopAndStart() {
 	r.open()
 }
 
+// noRolls is the roll call of a network that has no outage.
+type noRolls struct{}
+
+func (noRolls) Answered(roster.SensorID) roster.Time { return 0 }
+func (noRolls) Called(report.Page) alarm.Span        { return alarm.Span{} }
+
+func (r *rig) Rolls() Rolls                      { return noRolls{} }
 func (r *rig) Facts(int) availability.Facts      { return r.facts }
 func (r *rig) Condition(int) availability.Reason { return r.condition }
 func (*rig) Judges(int) (bool, bool)             { return true, false }

@@ -19,6 +19,8 @@ type silence struct {
 	lost []api.Sensor
 	// stopped are those of them that stayed silent while they had a clear path.
 	stopped []api.Sensor
+	// absent are those of them that were lost only because the roll calls of an outage lack them.
+	absent []api.Sensor
 	// dead are those that were lost while the subregion's node listened. Where most die, the path does not stay clear, so some may
 	// only be cut off. They thin no share while the node listens, and so none in an outage, until they are heard or carried.
 	dead []api.Sensor
@@ -50,7 +52,8 @@ func (w *Watcher) WatchSilence(s int) {
 	sub := w.layout.Subregion(s)
 	now, date, state := w.clock.Now(), w.clock.Date(), &w.states.of(sub).silence
 	silent, clustered := w.SilentIn(date, sub.Index)
-	state.dead = among(state.dead, silent)
+	state.dead, state.absent = among(state.dead, silent), among(state.absent, silent)
+	w.followRollCall(sub)
 	if !clustered {
 		state.lost, state.stopped = among(silent, state.lost), among(silent, state.stopped)
 		// While sensors come back one by one, a cluster can break up and form again.
@@ -74,6 +77,12 @@ func (w *Watcher) WatchSilence(s int) {
 			state.clearFrom = now.Add(relayRecovery)
 		}
 	}
+	absent := w.absentAmong(sub, silent)
+	for _, s := range absent {
+		if !listed(s, state.lost) {
+			state.lost, state.absent = append(state.lost, s), append(state.absent, s)
+		}
+	}
 	state.lost = w.lostAmong(sub, silent, path)
 	hearing := w.hearing(sub.Index)
 	state.stopped = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return !w.hasStopped(sub, path, hearing, s) && !listed(s, state.stopped) })
@@ -87,7 +96,7 @@ func (w *Watcher) WatchSilence(s int) {
 	makeCluster := func(of func(*silence) []api.Sensor) bool {
 		return alarm.Clustered(w.density(), date, sub.Index, of(state), w.beside(sub.Index, func(s int) []api.Sensor { return of(w.silenceBeside(sub, s, path)) }))
 	}
-	if !audible || !makeCluster(func(s *silence) []api.Sensor { return s.lost }) {
+	if !audible && len(absent) == 0 || !makeCluster(func(s *silence) []api.Sensor { return s.lost }) {
 		return
 	}
 	// Sensors report in turn, so of those lost at one moment most have missed only one slot yet.
@@ -103,8 +112,13 @@ func (w *Watcher) WatchSilence(s int) {
 	if stopped == 0 && (w.crowdedOut(sub) || sub.Primary().Down() && !path.ownClear) {
 		f = alarm.CrowdedOutFinding(sub.Index, count)
 	}
+	if stopped == 0 && len(state.absent) > 0 {
+		f = alarm.AbsentFinding(sub.Index, count)
+	}
 	f.KM = w.placeOf(sub, missedOne)
-	f.Locate(w.plan, sub.Index, w.settledAmong(sub, missedOne, path))
+	counted := w.settledAmong(sub, missedOne, path)
+	placed := slices.DeleteFunc(slices.Clone(counted), w.strayed)
+	f.Locate(w.plan, sub.Index, placed, len(counted)-len(placed))
 	var dead []api.Sensor
 	if w.audible(sub) {
 		dead = hearing.addDead(state.dead, missedOne)
@@ -124,13 +138,15 @@ func (w *Watcher) WatchSilence(s int) {
 
 // settledAmong returns those of a subregion's lost sensors that count towards its cells. Behind a failing path the living come and
 // go all the time, so there an open alarm counts only those that stay unheard for longer than relays take to recover.
-// A loss that is far larger than its cells have shown counts at once.
+// The absent count at once, and so does a loss that is far larger than its cells have shown.
 func (w *Watcher) settledAmong(sub *watched.Subregion, lost []api.Sensor, path *passages) []api.Sensor {
 	if open := sub.Alarms.Standing(api.Silence, ""); path.ownClear || open == nil || open.FarOutnumberedBy(len(lost)) {
 		return lost
 	}
 	until := w.plan.WatermarkAt(w.clock.Date()).Add(-relayRecovery).Stamp()
-	return slices.DeleteFunc(slices.Clone(lost), func(s api.Sensor) bool { return s.LastHeard != nil && *s.LastHeard > until })
+	return slices.DeleteFunc(slices.Clone(lost), func(s api.Sensor) bool {
+		return s.LastHeard != nil && *s.LastHeard > until && !listed(s, w.states.of(sub).silence.absent)
+	})
 }
 
 // placeOf returns where a subregion's lost sensors were last heard. It takes in those that have missed only one slot, if they are a cluster elsewhere.

@@ -10,7 +10,8 @@ func (w *Watcher) hasJudged(sensor api.Sensor, c certainty) bool {
 		return false
 	}
 	sub := w.layout.Subregion(sensor.Subregion)
-	return listed(sensor, w.states.of(sub).silence.stopped) || listed(sensor, w.states.of(sub).silence.lost) && !w.crowdedOut(sub) && c != missing
+	state := &w.states.of(sub).silence
+	return listed(sensor, state.stopped) || listed(sensor, state.lost) && !listed(sensor, state.absent) && !w.crowdedOut(sub) && c != missing
 }
 
 // MarkUnheard marks those silent sensors, of or in an owned subregion, whose silence an outage may account for.

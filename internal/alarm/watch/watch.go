@@ -33,6 +33,8 @@ type Host interface {
 	LossesExcused(s int) bool
 	// Checkpoint saves the ledger.
 	Checkpoint()
+	// Rolls returns what the sensors' roll calls have said.
+	Rolls() Rolls
 	// PeerHeardAt returns when another control process was last heard on a link, or 0.
 	PeerHeardAt(index int) steady.Time
 	// ReplicaWatched reports whether a replica has lately said that its Watched is so long.
@@ -92,6 +94,7 @@ type subregionState struct {
 	faltering  faltering
 	audibility audibility
 	silence    silence
+	rollCall   rollCall
 	// restartsAtVitals is how often its node had restarted when it last sent vitals.
 	restartsAtVitals int
 }

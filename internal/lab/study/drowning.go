@@ -27,13 +27,24 @@ const (
 	drowningRun                   = 20 * time.Minute
 )
 
-// A setting says whether there is a deep flood, and whether the subregion's node is out.
+// A setting says whether there is a deep flood, and what is out.
 type setting struct {
-	name          string
-	flood, outage bool
+	name  string
+	flood bool
+	// out is the fault of the subregion's node, if any. If wide is set, two more on each side share it.
+	out  scenario.Fault
+	wide bool
 }
 
-var drowningSettings = []setting{{"storm", false, false}, {"deep flood", true, false}, {"outage", false, true}, {"outage in a flood", true, true}}
+var (
+	powerLoss = scenario.Fault{What: scenario.PowerLoss, At: drowningOutAt, For: drowningOutFor}
+	lostTower = scenario.Fault{What: scenario.Cut, From: scenario.BackhaulLinks, At: drowningOutAt, For: drowningOutFor}
+)
+
+var drowningSettings = []setting{
+	{name: "storm"}, {name: "deep flood", flood: true}, {name: "outage", out: powerLoss}, {name: "outage in a flood", flood: true, out: powerLoss},
+	{name: "lost tower", out: lostTower, wide: true}, {name: "power cut in a flood", flood: true, out: powerLoss, wide: true},
+}
 
 // A loss is the sensors that drown: a share of them, or all in a length of so many metres.
 type loss struct {
@@ -41,7 +52,8 @@ type loss struct {
 	share, metres float64
 }
 
-var drownedSensors = []loss{{name: "nobody"}, {name: "30 m", metres: 30}, {name: "150 m", metres: 150}, {name: "half", share: 0.5}, {name: "nine tenths", share: 0.9}}
+var drownedSensors = []loss{{name: "nobody"}, {name: "30 m", metres: 30}, {name: "80 m", metres: 80}, {name: "150 m", metres: 150},
+	{name: "a third", share: 1.0 / 3}, {name: "half", share: 0.5}, {name: "nine tenths", share: 0.9}}
 
 // Drowning is one run of the study and its outcome.
 type Drowning struct {
@@ -82,7 +94,11 @@ func (all Drownings) Run(ctx context.Context, workers int) error {
 
 // scenario draws the layout and the weather, and also returns when the sensors drown.
 func (o *Drowning) scenario() (*scenario.Scenario, time.Duration, error) {
-	sc, err := scenario.Load("storm", scenario.Overrides{Subregions: floodSubregions, Seed: &o.Seed,
+	subregions, flooded := floodSubregions, field.ListOf(0, 1, 2)
+	if o.setting.wide {
+		subregions, flooded = 7, field.ListOf(1, 2, 3, 4, 5)
+	}
+	sc, err := scenario.Load("storm", scenario.Overrides{Subregions: subregions, Seed: &o.Seed,
 		Set: []string{"queries.rate=0", "queries.census=0", "queries.watch=0", "replicas=1"}})
 	if err != nil {
 		return nil, 0, err
@@ -94,12 +110,17 @@ func (o *Drowning) scenario() (*scenario.Scenario, time.Duration, error) {
 	f.Radio.Loss = f.pick(0.05, 0.12, 0.15)
 	f.Deployment.Backhaul.Link = backhaul.Named[[]string{"LAN", "storm-cellular", "satellite"}[f.IntN(3)]]
 	if o.setting.flood {
-		f.Values.Floods = []values.Surge{{Subregions: field.ListOf(0, 1, 2), At: time.Minute, Rise: 30 * time.Second, Share: f.pick(0.5, 0.8, 0.95)}}
+		f.Values.Floods = []values.Surge{{Subregions: flooded, At: time.Minute, Rise: 30 * time.Second, Share: f.pick(0.5, 0.8, 0.95)}}
 		f.Radio.FloodLoss = f.pick(0, 0, 0.2)
 	}
 	struck, at := f.IntN(2), f.between(drowningOutAt, drowningOutAt+drowningOutFor/2)
-	if o.setting.outage {
-		f.Faults = append(f.Faults, scenario.Fault{What: scenario.PowerLoss, Who: scenario.Target{Role: scenario.Storage, Index: struck}, At: drowningOutAt, For: drowningOutFor})
+	out := o.setting.out
+	if out.Who = (scenario.Target{Role: scenario.Storage, Index: struck}); o.setting.wide {
+		struck += 2
+		out.Who.Index, out.Who.More = 1, 4
+	}
+	if out.What != "" {
+		f.Faults = append(f.Faults, out)
 	}
 	victims, err := o.loss.victims(f, struck, at)
 	for _, id := range victims {

@@ -46,6 +46,9 @@ func TestKnownIssueTheLivingBehindACrowdedDetourRaiseASilenceAlarm(t *testing.T)
 	known.IssueIf(t, drowning(t, 12, "outage, nobody").Needless, "an alarm says that sensors are unheard, and none is dead")
 }
 
-func TestKnownIssueAFewThatDrownBehindALossyDetourWaitForTheRepair(t *testing.T) {
-	known.IssueIf(t, time.Duration(drowning(t, 3, "outage, 30 m").Alarm) > 6*time.Minute, "11 sensors have drowned, with no alarm in six minutes")
+// Eleven sensors drown in this draw.
+func TestAFewThatDrownBehindALossyDetourAlarmWithinTwoMinutes(t *testing.T) {
+	if run := drowning(t, 3, "outage, 30 m"); time.Duration(run.Alarm) > 2*time.Minute || run.Needless {
+		t.Errorf("got %+v", run)
+	}
 }

@@ -30,6 +30,7 @@ const (
 	_ // an earlier release had a purpose here, and sensors know the later ones by their numbers
 	ForLoneCustody
 	ForWait
+	ForRoll
 )
 
 // MAC makes tags under one key. It is not safe for concurrent use.

@@ -116,7 +116,7 @@ func (m *Message) Bounded() bool {
 		return len(m.Horizon) <= maxHorizon
 	}
 	// Their frames bound these. A node sends no other kind.
-	return m.Fetch != nil || m.Carried != nil || m.Vitals != nil || m.Revisions != nil || m.Call
+	return m.Fetch != nil || m.Carried != nil || m.Rolls != nil || m.Vitals != nil || m.Revisions != nil || m.Call
 }
 
 func (s *Status) bounded() bool {

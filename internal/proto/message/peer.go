@@ -56,9 +56,11 @@ type Message struct {
 	// Leave asks a primary to begin a new chain, since this one has a backlog that fresh batches would wait behind.
 	Leave *signedlog.Incarnation `cbor:"12,keyasint,omitempty"`
 	// Carried is digests that sensors have brought along the levee, from a node or from a peer.
-	Carried   []report.Carried `cbor:"17,keyasint,omitempty"`
-	Vitals    *api.Vitals      `cbor:"22,keyasint,omitempty"`
-	Revisions *revision.Note   `cbor:"40,keyasint,omitempty"`
+	Carried []report.Carried `cbor:"17,keyasint,omitempty"`
+	// Rolls come the same way, and say which sensors live where storage is out.
+	Rolls     []report.Roll  `cbor:"18,keyasint,omitempty"`
+	Vitals    *api.Vitals    `cbor:"22,keyasint,omitempty"`
+	Revisions *revision.Note `cbor:"40,keyasint,omitempty"`
 	// Call tells a standby that no replica probes the sender.
 	Call bool `cbor:"42,keyasint,omitempty"`
 

@@ -142,8 +142,10 @@ func TestOneNodeThatLoopsBehindACrowdedDetourRaisesNoSilenceAlarm(t *testing.T) 
 	}
 }
 
-func TestKnownIssueADrowningBehindNeighboursInACrashLoopAlarmsLate(t *testing.T) {
+func TestADrowningBehindNeighboursInACrashLoopAlarms(t *testing.T) {
 	t.Parallel()
 	s := tell(t, longLoop(1500*time.Millisecond)+"- {what: kill, who: subregion 1, share: 0.5, at: 70s}\n")
-	known.IssueIf(t, len(s.alarmsAt(8*time.Minute, api.Silence)) == 0, "half of the sensors have drowned, with no alarm in over six minutes")
+	if len(s.alarmsAt(8*time.Minute, api.Silence)) == 0 {
+		t.Error("half of the sensors have drowned, with no alarm in over six minutes")
+	}
 }

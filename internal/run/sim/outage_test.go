@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/judge/check"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/truth"
@@ -201,17 +202,19 @@ faults: [{what: cut, who: storage 1, from: control, at: 3m, for: 115s}]`))
 // aFifthUnheard has a fifth of the sensors behind a dead node stranded or killed. The stranded are heard again with their node.
 const aFifthUnheard = "{what: power-loss, who: storage 3, at: 40s, for: 6m}, {what: %s, who: subregion 3, share: 0.2, at: 50s, for: 6m}"
 
-// The stranded sensors stand for those whose reports a detour sheds. With one witness it can do so without a trace.
-// With more, it also leaves other readings that are known only by their digests.
-func TestADetourThatLosesAFewSensorsForLongDrownsNobody(t *testing.T) {
-	for name, setting := range map[string]string{
-		"one witness":         "protocol: {witnesses: 1}",
-		"the usual witnesses": "radio: {squalls: [{at: 40s, for: 6m10s, first: 3, last: 3, report_loss: 0.9}]}",
-	} {
+// A detour can shed reports without a trace if there is one witness. With more, it leaves readings that are known only by their digests.
+// Either way their neighbours still hear the living. They do not hear the stranded, whom nobody can tell from the drowned.
+func TestBehindALossyDetourOnlySensorsThatNobodyHearsRaiseAnAlarm(t *testing.T) {
+	const squall = "radio: {squalls: [{at: 40s, for: 6m10s, first: 3, last: 3, report_loss: 0.9}]}"
+	for name, settings := range map[string][]string{"one witness": {squall, "protocol: {witnesses: 1}"}, "the usual witnesses": {squall}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if silence := outage(t, fmt.Sprintf(aFifthUnheard, "strand"), setting).alarmsAt(8*time.Minute, api.Silence); len(silence) > 0 {
+			if silence := outage(t, "{what: power-loss, who: storage 3, at: 40s, for: 6m}", settings...).alarmsAt(8*time.Minute, api.Silence); len(silence) > 0 {
 				t.Errorf("got %+v", silence)
+			}
+			silence := outage(t, fmt.Sprintf(aFifthUnheard, "strand"), settings...).alarmsAt(170*time.Second, api.Silence)
+			if len(silence) != 1 || check.SaysStopped(&silence[0]) {
+				t.Errorf("with a fifth stranded, got %+v", silence)
 			}
 		})
 	}

@@ -32,11 +32,15 @@ const (
 	wholeTrain Need = 0.85
 	// routineInFlood takes Routine's place in a flood, when urgent repeats keep to their limit.
 	routineInFlood Need = 0.92
+	// rollCall is passing on rolls.
+	rollCall Need = 0.94
 	// Urgent is relaying alarming readings and hurried digests, and receipts.
 	Urgent Need = 0.95
 	// Own is the first sending of an ordinary reading, and its digest. An
 	// alarming reading of the sensor's own is never shed.
 	Own Need = 0.98
+	// rollCallInFlood takes rollCall's place in a flood, which leaves relays nothing under Own. Rolls are few, and without them a whole stretch is taken for drowned.
+	rollCallInFlood Need = 1
 )
 
 const (

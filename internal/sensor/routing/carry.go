@@ -70,7 +70,7 @@ func (r *Router) hearWagon(now roster.Time, f transceiver.Frame) {
 	r.tellSurge(now)
 	switch w, ok := r.timetable.parse(now, r.here(now).x, f.Payload); {
 	case !ok:
-	case len(w.Load) == 0:
+	case len(w.Load)+len(w.Rolls) == 0:
 		r.takeBack(now, f.From, w.Train)
 	default:
 		r.admit(now, f.From, &w)
@@ -82,10 +82,10 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 	x := r.here(now).x
 	departs, here := r.timetable.Passes(w.Train, x), r.plan.SubregionAt(x)
 	ends := departs.Add(r.patienceAt(here))
-	if departs.Sub(now) > mostEarly || now > ends || max(w.Stop-here, here-w.Stop) > r.furthestStop() {
+	if departs.Sub(now) > mostEarly || now > ends || max(w.Stop-here, here-w.Stop) > r.furthestStop()+int(flag(1, w.Train.Rolls)) {
 		return
 	}
-	if w.Deliveries == 0 && from != r.self {
+	if w.Deliveries == 0 && from != r.self && !w.Train.Rolls {
 		r.carrier.busyUntil = now.Add(runsOn)
 	}
 	p := r.passageOf(w.Train)
@@ -100,6 +100,7 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 	if cameBack {
 		p.avoid(from)
 	}
+	r.admitRolls(p, from, here, w, cameBack)
 	for _, t := range w.Load {
 		if x, ok := r.inspect(now, p, from, here, t); ok {
 			x.Itinerary = w.Itinerary
@@ -111,7 +112,7 @@ func (r *Router) admit(now roster.Time, from transceiver.Addr, w *Wagon) {
 }
 
 // furthestStop returns how many subregions away an honest wagon's stop can be. A train gets its next stop up to one range
-// before the node in the middle of a subregion, and a stale position can then send it one more range backwards.
+// before the node in the middle of a subregion, and a stale position can then send it one more range backwards. A roll's can be one further.
 func (r *Router) furthestStop() int { return 1 + int(2*r.plan.Range/r.plan.Length+0.5) }
 
 // patienceAt returns how late a train may be in a subregion.

@@ -34,6 +34,10 @@ func (r *relay) Unheard() bool                                              { re
 func (r *relay) InFlood() bool                                              { return false }
 func (r *relay) Receipted() bool                                            { return true }
 
+func (r *relay) Key() *keys.MAC { return authority.Sensor(r.plan, 0).MAC() }
+
+func (r *relay) Overdue(roster.Time) bool { return r.unheard }
+
 func (r *relay) Stamper() *keys.Stamper { return stamperOf(r.plan, 0) }
 
 var authority = keys.Authority{Secret: keys.Secret{1}}

@@ -19,6 +19,8 @@ const (
 	surelyInRange, longHop = 0.9, 0.61
 	// Relays that have used less than restedShare of their budget go first.
 	restedShare = 0.62
+	// Among tired relays, tiredPrice is the hops of progress that a whole budget is worth.
+	tiredPrice = 8
 	// After aloneAfter misses in a row, a sensor gives a train one try in aloneWait.
 	aloneAfter, aloneWait = 10, 15 * time.Second
 	// fullTrain is the airtime that it takes to pass on trainLoad, with retries.
@@ -34,9 +36,12 @@ func (r *Router) dispatch(now roster.Time, p *passage) {
 	}
 	here := r.here(now)
 	r.review(now, p, here)
+	if p.Rolls {
+		r.answerRoll(now, p, here)
+	}
 	p.rank()
-	room := r.room(now)
-	for len(p.waiting) > 0 && len(p.underway) < maxUnderway && (len(p.underway) == 0 || len(p.waiting) >= WagonLoad) {
+	room := r.room(now, p.Train)
+	for len(p.waiting) > 0 && len(p.underway) < maxUnderway && (len(p.underway) == 0 || len(p.waiting) >= p.wagonLoad()) {
 		first := &p.waiting[0]
 		if p.passed >= room || first.Standby() && !r.hasRoomForStandbys(now, p) {
 			p.waiting = nil
@@ -68,7 +73,11 @@ func (r *Router) sendWagon(p *passage, to transceiver.Addr, insists bool) {
 	passengers := p.fill()
 	w := Wagon{Train: p.Train, Itinerary: passengers[0].Itinerary, Insists: insists}
 	for _, x := range passengers {
-		w.Load = append(w.Load, x.Ticket)
+		if p.Rolls {
+			w.Rolls = append(w.Rolls, *x.roll)
+		} else {
+			w.Load = append(w.Load, x.Ticket)
+		}
 	}
 	p.count(to, passengers, 1)
 	d := dispatched{to: to, payload: w.Encode(), passengers: passengers}
@@ -76,18 +85,27 @@ func (r *Router) sendWagon(p *passage, to transceiver.Addr, insists bool) {
 	r.port.Transmit(transceiver.Frame{From: r.self, To: to, Payload: d.payload, Brief: true})
 }
 
-// room returns how many of a train's digests the relay will pass on. It shrinks as the budget runs out, so that rank decides who is left.
-func (r *Router) room(now roster.Time) int {
+// room returns how many of a train's passengers the relay will pass on. It shrinks as the budget runs out, so that rank decides who is left.
+func (r *Router) room(now roster.Time, t Train) int {
+	whole, need := trainLoad/WagonLoad*t.wagonLoad(), Own
 	if r.plan.TransmitBudget <= 0 {
-		return trainLoad
+		return whole
 	}
-	left := (float64(Own)*r.plan.TransmitBudget - r.meter.share(now)) * float64(budgetWindow)
-	return int(trainLoad * min(1, left/float64(fullTrain)))
+	if t.Rolls && r.owner.InFlood() {
+		need = rollCallInFlood
+	} else if t.Rolls {
+		need = rollCall
+	}
+	left := (float64(need)*r.plan.TransmitBudget - r.meter.share(now)) * float64(budgetWindow)
+	return int(float64(whole) * min(1, left/float64(fullTrain)))
 }
 
 // hasRoomForStandbys reports whether the train is far from full, and the relay would still take a resend.
 // Where hops are shorter, each relay has more trains to carry, so the limit is lower.
 func (r *Router) hasRoomForStandbys(now roster.Time, p *passage) bool {
+	if r.carrier.traffic.seated.at(now) > busyLoad {
+		return false
+	}
 	worth := retry
 	if r.TrainsRun(now) {
 		worth = hurry // there is no other way out
@@ -150,7 +168,7 @@ func (r *Router) nextRelay(now roster.Time, p *passage, here point, stop int) (t
 		case r.carrier.ours.spent(now, addr) && !p.sentTo(addr):
 			merit -= 2 * lastResortPrice
 		case r.hasUsed(n, wholeTrain):
-			merit -= lastResortPrice
+			merit -= lastResortPrice + tiredPrice*(float64(n.load)/overloaded-float64(wholeTrain))
 		case gain >= longHop && away <= 1:
 			merit = 1 + p.favour(addr)
 			if !r.hasUsed(n, restedShare) {
@@ -171,7 +189,7 @@ func (r *Router) hasUsed(n *neighbour, share Need) bool {
 
 // favour is a number from 0 to 1 that is new for each train and relay.
 func (t Train) favour(relay transceiver.Addr) float64 {
-	n := (uint64(t.Number)<<1 | uint64(flag(1, t.Eastward))) * 0x9E3779B97F4A7C15
+	n := (uint64(t.Number)<<1 | uint64(flag(1, t.Eastward)) | uint64(flag(1, t.Rolls))<<48) * 0x9E3779B97F4A7C15
 	for range 2 {
 		n = (n ^ n>>31 ^ uint64(relay)) * 0xBF58476D1CE4E5B9
 	}

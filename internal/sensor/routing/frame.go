@@ -11,7 +11,7 @@ const (
 	KindBeacon
 	KindReport
 	KindReceipts
-	// KindWagon has 0 in those bits, and wagonLead in the next three.
+	// KindWagon has 0 in those bits, and wagonLead in the next two.
 	KindWagon
 	// KindNotice is a step of the roster's growth, or a request for one. Its first byte is noticeLead.
 	KindNotice
@@ -19,7 +19,7 @@ const (
 
 const noticeLead = 0x08
 
-const kindShift, wagonLead, wagonMask = 6, 0x10, 0xf8
+const kindShift, wagonLead, wagonMask = 6, 0x10, 0xf0
 
 // ErrMalformed means that a payload is not a frame of the expected kind.
 var ErrMalformed = errors.New("malformed frame")

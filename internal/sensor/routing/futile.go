@@ -47,9 +47,11 @@ func (c *callsToStorage) longOff(now roster.Time, node int) bool {
 	return c.off(now.Add(-offFor*time.Duration(min(longestOff, c.failures/offAfter)-1)), node)
 }
 
-// CallsInVain reports whether nobody answers the sensor, trains run, and a report's destination has just failed to take its frames.
+// CallsInVain reports whether a report's destination has just failed to take this sensor's frames, and nothing else says that it works.
+// The first minute of a power cut would otherwise cost the sensors around a node half of their budget.
 func (r *Router) CallsInVain(now roster.Time, h *report.Header, holder uint8) bool {
-	return r.TrainsRun(now) && r.owner.Unheard() && r.calls.off(now, r.Destination(h, holder))
+	seemsOut := r.TrainsRun(now) && r.owner.Unheard() || r.owner.Overdue(now) && !r.ReceiptsPass(now) && now.Sub(r.calls.answered) > r.plan.Period
+	return seemsOut && r.calls.off(now, r.Destination(h, holder))
 }
 
 // cutOffNotes is a run of custody notes in which a primary has told this sensor that it has no backhaul.

@@ -16,9 +16,10 @@ type Gateway struct {
 	here    point
 	port    transceiver.Port
 	deliver func(now roster.Time, encoded []byte)
-	// Unload, if set, is given the digests of each wagon.
-	Unload     func(now roster.Time, load []report.Carried)
-	allowances allowances
+	// Unload and UnloadRolls, if set, are given what each wagon carries.
+	UnloadRolls func(now roster.Time, rolls []report.Roll)
+	Unload      func(now roster.Time, load []report.Carried)
+	allowances  allowances
 
 	parts      Assembler
 	paths      paths
@@ -65,6 +66,12 @@ func (g *Gateway) Hear(now roster.Time, f transceiver.Frame) {
 	}
 	if load := loadOf(f.Payload); load != nil && g.Unload != nil {
 		g.unload(now, f.From, load)
+		return
+	}
+	if load := rollsOf(f.Payload); load != nil && g.UnloadRolls != nil {
+		if g.allowances.take(now, f.From, WagonLoad*digestPrice) {
+			g.UnloadRolls(now, load)
+		}
 		return
 	}
 	p, ok := g.parts.Add(now, f)

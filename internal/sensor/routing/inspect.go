@@ -33,7 +33,7 @@ func (r *Router) inspect(now roster.Time, p *passage, from transceiver.Addr, her
 	if age := now.Sub(x.taken); age <= -TrainEvery || age >= maxCarriedAge && !t.Standby() || !r.trustsStamp(p, from, d.Sensor, t) {
 		return x, false
 	}
-	of, seats := origin{from, d.Sensor, x.class == repeatClass}, boardings
+	of, seats := origin{from: from, sensor: d.Sensor, repeats: x.class == repeatClass}, boardings
 	if of.repeats {
 		seats = RepeatSeats
 	}

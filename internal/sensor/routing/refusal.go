@@ -29,16 +29,25 @@ type standing struct {
 // takesOn reports whether the relay takes a neighbour's wagon, and turns the train away if not.
 func (r *Router) takesOn(now roster.Time, p *passage, from transceiver.Addr, w *Wagon) bool {
 	s := p.bringers[from]
-	if !s.charged && slices.ContainsFunc(w.Load, func(t Ticket) bool { return transceiver.OfSensor(t.Sensor()) != from }) {
+	relayed := func(t Ticket) bool { return transceiver.OfSensor(t.Sensor()) != from }
+	if !s.charged && (p.Rolls || slices.ContainsFunc(w.Load, relayed)) {
 		s.charged, s.over = true, !r.carrier.allowances.take(now, from, r.fare())
 	}
-	s.taken = !s.over && (s.taken || w.Insists || r.Affords(now, wholeTrain))
+	s.taken = !s.over && (s.taken || w.Insists && r.canBeAsked(now, w) || r.Affords(now, wholeTrain))
 	p.bringers[from] = s
 	// The wagons that were already on their way need no answer of their own.
 	if !s.taken && now.Sub(s.refusedAt) >= stuckWait && !r.carrier.allowances.keepsOn(now, from) {
 		r.refuse(now, p, from)
 	}
 	return s.taken
+}
+
+// canBeAsked reports whether a tired relay would pass on enough of a train to be better than another try by its sender.
+func (r *Router) canBeAsked(now roster.Time, w *Wagon) bool {
+	if w.Train.Rolls {
+		return r.room(now, w.Train) >= len(w.Rolls)
+	}
+	return r.room(now, w.Train) >= trainLoad/3
 }
 
 func (r *Router) refuse(now roster.Time, p *passage, bringer transceiver.Addr) {

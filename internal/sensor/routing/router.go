@@ -19,12 +19,16 @@ type Owner interface {
 	Answered(now roster.Time, s Stub)
 	// Receipted reports whether the sensor's latest reading has had a genuine receipt.
 	Receipted() bool
+	// Overdue reports whether a receipt for one of its own readings is long overdue.
+	Overdue(now roster.Time) bool
 	// Unheard reports whether no storage node has answered for its latest readings, and none is likely to.
 	Unheard() bool
 	// InFlood reports whether many of its neighbours' readings are alarming.
 	InFlood() bool
 	// Stamper returns the sensor's own.
 	Stamper() *keys.Stamper
+	// Key returns the one that it shares with the control center.
+	Key() *keys.MAC
 }
 
 // Router is one sensor's part in the mesh. It keeps no routes: each report

@@ -16,7 +16,9 @@ const (
 	trainLoad = 28 * WagonLoad
 	// Standbys ride only in a train that is far from full.
 	standbyLoad = 16 * WagonLoad
-	maxBoarded  = 4 * trainLoad
+	// After a train with over busyLoad seats, none ride: most would be shed on the way, having used the budget that seats need.
+	busyLoad   = 5 * WagonLoad
+	maxBoarded = 4 * trainLoad
 	// A relay deals with a train from mostEarly before its time until mostLate after.
 	mostEarly, mostLate = 2 * TrainEvery, 40 * time.Second
 	// Within reach of a thin place it may be thinLate, since it waits at each break in the chain of sensors. A wagon can name one that is 127 trains late.
@@ -35,9 +37,10 @@ const (
 	repeatAge = 40 * time.Second
 )
 
-// passenger is a digest that waits at a relay.
+// passenger is a digest or a roll that waits at a relay.
 type passenger struct {
 	Ticket
+	roll *report.Roll
 	from transceiver.Addr
 	Itinerary
 	class class
@@ -77,6 +80,8 @@ type passage struct {
 	setbacks int
 	// stopAnswers says that a storage node has acknowledged a wagon.
 	stopAnswers bool
+	// named has all the sensors of the rolls that have boarded.
+	named map[rollOnItsWay]*report.Roll
 }
 
 func newPassage(t Train, departs, ends roster.Time) *passage {
@@ -91,6 +96,7 @@ func newPassage(t Train, departs, ends roster.Time) *passage {
 // send an overheard one ahead, marked as delivered, and have the true one dropped.
 type journey struct {
 	Ticket
+	roll report.Roll
 	Itinerary
 }
 
@@ -100,11 +106,12 @@ type consignment struct {
 	subregion int
 }
 
-// origin is one neighbour's digests of one sensor: its repeats, or the others.
+// origin is one neighbour's digests of one sensor: its repeats, or the others. Or it is that neighbour's rolls of one page.
 type origin struct {
 	from    transceiver.Addr
 	sensor  roster.SensorID
 	repeats bool
+	page    report.Page
 }
 
 // dispatched is a wagon that the radio has yet to report on.
@@ -118,7 +125,10 @@ type dispatched struct {
 
 // board takes a digest, unless it is a copy of one that has come before. A full train leaves behind whoever would go last.
 func (p *passage) board(in passenger, cameBack bool) {
-	key := journey{in.Ticket, in.Itinerary}
+	key := journey{Ticket: in.Ticket, Itinerary: in.Itinerary}
+	if in.roll != nil {
+		key.roll = *in.roll
+	}
 	if p.boarded[key] && !cameBack {
 		return
 	}
@@ -206,7 +216,7 @@ func (p *passage) recall(from transceiver.Addr, passengers []passenger) {
 func (p *passage) fill() (taken []passenger) {
 	first := p.waiting[0]
 	p.waiting = slices.DeleteFunc(p.waiting, func(x passenger) bool {
-		fits := len(taken) < WagonLoad && x.Itinerary == first.Itinerary
+		fits := len(taken) < p.wagonLoad() && x.Itinerary == first.Itinerary
 		if fits {
 			taken = append(taken, x)
 		}

@@ -17,8 +17,9 @@ type Wagon struct {
 	Itinerary
 	// Insists says that the sender has no better relay, so that even a tired one should take what it can.
 	Insists bool
-	// Load is empty in the answer of a relay that turns the train away.
-	Load []Ticket
+	// Load has the digests, or else Rolls has the rolls. Both are empty in the answer of a relay that turns the train away.
+	Load  []Ticket
+	Rolls []report.Roll
 }
 
 // Ticket is a digest with its origin's stamp. That is good for one train, so an overheard ticket cannot fill others.
@@ -39,6 +40,16 @@ func (t Train) Stamped(c report.Carried) keys.Stamped {
 type Train struct {
 	Eastward bool
 	Number   int64
+	// Rolls is set for a train that calls the roll, and carries no digests.
+	Rolls bool
+}
+
+// wagonLoad returns how many of its passengers fit in a frame.
+func (t Train) wagonLoad() int {
+	if t.Rolls {
+		return (transceiver.MaxPayload - wagonHeader) / report.RollSize
+	}
+	return WagonLoad
 }
 
 // Itinerary is how far digests have got.
@@ -53,6 +64,7 @@ const (
 	wagonEastward  = 1 << 0
 	wagonDelivered = 1 << 1
 	wagonInsists   = 1 << 2
+	wagonRolls     = 1 << 3
 	wagonHeader    = 3
 	ticketSize     = report.CarriedSize + keys.StampSize
 
@@ -99,10 +111,14 @@ func (t Timetable) Next(now roster.Time, eastward bool, x float64) Train {
 	return train
 }
 
-// Encode returns the payload for at most WagonLoad digests. The train's number and the stop go as their low bytes.
+// Encode returns the payload for at most a frame's load. The train's number and the stop go as their low bytes.
 func (w *Wagon) Encode() []byte {
 	out := make([]byte, 0, wagonHeader+len(w.Load)*ticketSize)
-	out = append(out, wagonLead|flag(wagonEastward, w.Train.Eastward)|flag(wagonDelivered, w.Deliveries > 0)|flag(wagonInsists, w.Insists), byte(w.Train.Number), byte(w.Stop))
+	out = append(out, wagonLead|flag(wagonEastward, w.Train.Eastward)|flag(wagonDelivered, w.Deliveries > 0)|flag(wagonInsists, w.Insists)|flag(wagonRolls, w.Train.Rolls),
+		byte(w.Train.Number), byte(w.Stop))
+	for _, roll := range w.Rolls {
+		out = append(out, roll[:]...)
+	}
 	for _, c := range w.Load {
 		out = binary.BigEndian.AppendUint16(append(out, c.Carried[:]...), uint16(c.Stamp))
 	}
@@ -111,7 +127,7 @@ func (w *Wagon) Encode() []byte {
 
 // loadOf returns the digests in a wagon's payload, or none if it is malformed.
 func loadOf(payload []byte) (load []Ticket) {
-	if KindOf(payload) != KindWagon || len(payload)%ticketSize != wagonHeader || len(payload) > transceiver.MaxPayload {
+	if KindOf(payload) != KindWagon || payload[0]&wagonRolls != 0 || len(payload)%ticketSize != wagonHeader || len(payload) > transceiver.MaxPayload {
 		return nil
 	}
 	for rest := payload[wagonHeader:]; len(rest) > 0; rest = rest[ticketSize:] {
@@ -120,14 +136,26 @@ func loadOf(payload []byte) (load []Ticket) {
 	return load
 }
 
+// rollsOf is loadOf for a train that calls the roll.
+func rollsOf(payload []byte) (rolls []report.Roll) {
+	if KindOf(payload) != KindWagon || payload[0]&wagonRolls == 0 || len(payload)%report.RollSize != wagonHeader || len(payload) > transceiver.MaxPayload {
+		return nil
+	}
+	for rest := payload[wagonHeader:]; len(rest) > 0; rest = rest[report.RollSize:] {
+		rolls = append(rolls, report.Roll(rest))
+	}
+	return rolls
+}
+
 // parse reads a wagon that is heard at a time and place.
 func (t Timetable) parse(now roster.Time, x float64, payload []byte) (w Wagon, ok bool) {
-	if w.Load = loadOf(payload); w.Load == nil && len(payload) != wagonHeader {
+	if w.Load, w.Rolls = loadOf(payload), rollsOf(payload); w.Load == nil && w.Rolls == nil && len(payload) != wagonHeader {
 		return w, false
 	}
 	w.Train, w.Stop = t.Next(now, payload[0]&wagonEastward != 0, x), t.plan.SubregionAt(x)
 	w.Train.Number += int64(int8(payload[1] - byte(w.Train.Number)))
+	w.Train.Rolls = payload[0]&wagonRolls != 0
 	w.Stop += int(int8(payload[2] - byte(w.Stop)))
 	w.Deliveries, w.Insists = flag(1, payload[0]&wagonDelivered != 0), payload[0]&wagonInsists != 0
-	return w, true
+	return w, !w.Train.Rolls || w.Train.Number%int64(RollEvery(t.plan)/TrainEvery) == 0
 }

@@ -37,6 +37,8 @@ type Receiver struct {
 
 	transit transit
 	repeats report.Repeats
+	// registers has what the rolls have said.
+	registers map[report.Page]*register
 	// loads numbers what is saved between checkpoints.
 	loads uint64
 	// unshown are the loads that wait for the disk, oldest first.
@@ -67,7 +69,8 @@ func New(e view.Env, o Office, heard func(taken roster.Time)) *Receiver {
 		return &peer{addr: message.ControlAddr(c), owned: e.Plan.Owned(c), followed: e.Plan.Followed(c), distant: !slices.Contains(e.Plan.PeersOf(e.Index), c)}
 	}
 	t := &Receiver{plan: e.Plan, clock: e.Clock, ledger: e.Ledger, disk: e.Disk, out: e.Out, office: o, heard: heard,
-		transit: transit{plan: e.Plan, disk: e.Disk}, repeats: report.Repeats{Size: 1 << 14}, me: process(e.Index), recalledFrom: map[message.Addr]bool{}}
+		transit: transit{plan: e.Plan, disk: e.Disk}, repeats: report.Repeats{Size: 1 << 14}, me: process(e.Index), recalledFrom: map[message.Addr]bool{},
+		registers: map[report.Page]*register{}}
 	for _, c := range e.Plan.LinkedTo(e.Index) {
 		t.linked = append(t.linked, process(c))
 	}
@@ -88,6 +91,8 @@ func (t *Receiver) Receive(addr message.Addr, m *message.Message) {
 	case from == nil:
 	case m.Carried != nil:
 		t.take(from, m.Carried)
+	case m.Rolls != nil:
+		t.takeRolls(from, m.Rolls)
 	case m.Recall != nil:
 		t.takeRecall(from, m.Recall)
 	}
@@ -149,10 +154,15 @@ func (t *Receiver) VoidRetirements() {
 	}
 }
 
-// onward returns the digests that a peer is to be sent. None goes back to the sender, or to its shard if that is another.
-// The process's own replicas are sent them, since their links to the sender may be down.
+// passesTo reports whether a peer may be sent what another has passed on. Nothing goes back to the sender, or to its shard if that
+// is another. The process's own replicas are sent it, since their links to the sender may be down.
+func (t *Receiver) passesTo(p, from *peer) bool {
+	return p != from && (from == nil || p.owned != from.owned || p.owned == t.me.owned)
+}
+
+// onward returns the digests that a peer is to be sent.
 func (t *Receiver) onward(p, from *peer, news []report.Digest) []report.Digest {
-	if p == from || from != nil && p.owned == from.owned && p.owned != t.me.owned {
+	if !t.passesTo(p, from) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(news), func(d report.Digest) bool { return !t.goesTo(p, d.Subregion) })

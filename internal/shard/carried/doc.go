@@ -1,5 +1,6 @@
 // Package carried takes the digests that sensors have carried along the levee, past a storage node that is out.
 // It enters them in the ledger, keeps them on the disk, and passes them on to the other control processes.
+// It also takes the rolls that come the same way, and say which sensors their neighbours have heard.
 //
 // # What a carried digest counts for
 //

@@ -27,7 +27,7 @@ func (c *changes) announce() {
 // mayEndWait reports whether a list or an action may be waiting for a message. Readings come too often to wake anybody, and a
 // node's reply counts only if something waits for it: see takeReply.
 func mayEndWait(m *message.Message) bool {
-	return m.Status == nil && m.Replies == nil && m.Asks == nil && m.Carried == nil && (m.Push == nil || m.Push.Log.Office)
+	return m.Status == nil && m.Replies == nil && m.Asks == nil && m.Carried == nil && m.Rolls == nil && (m.Push == nil || m.Push.Log.Office)
 }
 
 // Changed returns a channel that is closed at the next word from a peer, reply that is waited for, record, revision or

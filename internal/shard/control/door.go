@@ -75,13 +75,20 @@ func (node *storageNode) admitFetched(now steady.Time, reply *message.Batches) *
 	return &message.Message{Batches: reply}
 }
 
-// A node may have so many carried digests checked, which is more than an honest one sends.
+// A node may have so many carried digests and rolls checked, which is more than an honest one sends.
 const carriedPerSecond, carriedSaved = 128, 10 * time.Second
 
 func (n *Node) takeCarried(node *storageNode, load []report.Carried) {
-	allowed := 0
-	for allowed < len(load) && node.carried.Take(n.clock.Steady(), 1) {
+	n.carried.Take(load[:n.allowCarried(node, len(load))])
+}
+
+func (n *Node) takeRolls(node *storageNode, rolls []report.Roll) {
+	n.carried.TakeRolls(rolls[:n.allowCarried(node, len(rolls))])
+}
+
+func (n *Node) allowCarried(node *storageNode, brought int) (allowed int) {
+	for allowed < brought && node.carried.Take(n.clock.Steady(), 1) {
 		allowed++
 	}
-	n.carried.Take(load[:allowed])
+	return allowed
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/levee/internal/alarm/watch"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/codec"
@@ -36,6 +37,8 @@ func (h host) LossesExcused(s int) bool { return h.n.reader.detector.Excused(s) 
 func (h host) HasLostSegments(s int) bool {
 	return len(h.n.history.Catalog().Lost(s)) > 0
 }
+
+func (h host) Rolls() watch.Rolls { return h.n.carried }
 
 func (h host) PeerHeardAt(index int) steady.Time {
 	if p := h.n.peers.find(message.ControlAddr(index)); p != nil {

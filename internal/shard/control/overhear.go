@@ -14,6 +14,8 @@ func (n *Node) overhear(node *storageNode, m *message.Message) {
 	switch {
 	case m.Carried != nil:
 		n.takeCarried(node, m.Carried)
+	case m.Rolls != nil:
+		n.takeRolls(node, m.Rolls)
 	case m.Push != nil:
 		n.overhearBatch(node, m.Push)
 	case m.Status != nil:

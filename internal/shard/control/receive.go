@@ -146,6 +146,8 @@ func (n *Node) receiveFromNode(leader *peer, node *storageNode, m *message.Messa
 		n.history.TakeHorizon(m.Horizon)
 	case m.Carried != nil:
 		n.takeCarried(node, m.Carried)
+	case m.Rolls != nil:
+		n.takeRolls(node, m.Rolls)
 	case m.Remind != nil && relayed:
 		n.follower.remind(leader, node, m.Remind)
 	case m.Vitals != nil:

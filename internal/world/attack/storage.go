@@ -219,7 +219,7 @@ func (t *capturedStorage) Send(to message.Addr, m *message.Message) {
 		m = &message.Message{Answer: t.falsify(m.Answer)}
 	case m.Receipts != nil:
 		m = &message.Message{Receipts: &message.Receipts{Peer: m.Receipts.Peer, List: t.fork.earned(m.Receipts.List)}}
-	case m.Carried != nil && t.doing(Hide, HideBatches, DropBeforeAck, DropWithWitnesses, AskToWait, StallChallenges, Collude) != nil:
+	case (m.Carried != nil || m.Rolls != nil) && t.doing(Hide, HideBatches, DropBeforeAck, DropWithWitnesses, AskToWait, StallChallenges, Collude) != nil:
 		return
 	case t.doing(Hide, HideBatches) != nil:
 		m = t.censor(m)

@@ -48,6 +48,11 @@ func (s *Storage) Carry(now roster.Time, load []report.Carried) {
 	s.honest.node.Carry(s.honest.read(now), load)
 }
 
+// CarryRolls is as Carry.
+func (s *Storage) CarryRolls(now roster.Time, rolls []report.Roll) {
+	s.honest.node.CarryRolls(s.honest.read(now), rolls)
+}
+
 // SetVitals goes past any attacker.
 func (s *Storage) SetVitals(v api.Vitals) { s.honest.node.SetVitals(v) }
 
