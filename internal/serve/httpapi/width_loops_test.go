@@ -97,35 +97,55 @@ func TestAShardsCallsAndConnectionsDoNotGrowWithTheNetwork(t *testing.T) {
 	}
 }
 
-// serverBytes returns the memory of a server that has clients for the processes nearby. Nothing else may run meanwhile.
+// serverBytes returns the memory of a server that has clients for the processes nearby. It goes by where each
+// allocation was made, since the heap as a whole also changes with what earlier tests have left.
 func serverBytes(t *testing.T, shards int) int64 {
-	const copies = 20
+	const copies = 5
 	config := roster.DefaultConfig(start, shards*wideShardSize)
 	config.ShardSize = wideShardSize
 	w := newWorldWith(t, config, 0)
-	live := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.GC() // which empties the pools
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
-	before := live()
+	defer func(usual int) { runtime.MemProfileRate = usual }(runtime.MemProfileRate)
+	runtime.MemProfileRate = 1
+	before := bytesFrom("httpapi.countedServer")
 	for range copies {
-		s := must(New(w.servers[shards].Options))
-		for _, index := range s.controlsToWatch() {
-			s.peers.clients().of(index)
-		}
-		t.Cleanup(s.Close)
+		t.Cleanup(countedServer(w.servers[shards].Options).Close)
 	}
-	return (live() - before) / copies
+	return (bytesFrom("httpapi.countedServer") - before) / copies
+}
+
+func countedServer(o Options) *Server {
+	s := must(New(o))
+	for _, index := range s.controlsToWatch() {
+		s.peers.clients().of(index)
+	}
+	return s
+}
+
+// bytesFrom returns how many of the bytes that a function and its callees have allocated are still in use.
+func bytesFrom(function string) (bytes int64) {
+	for range 3 { // the profile is up to two collections old
+		runtime.GC()
+	}
+	count, _ := runtime.MemProfile(nil, false)
+	records := make([]runtime.MemProfileRecord, 2*count+1000)
+	count, _ = runtime.MemProfile(records, false)
+	for _, record := range records[:count] {
+		for frames, more := runtime.CallersFrames(record.Stack()), true; more; {
+			var frame runtime.Frame
+			if frame, more = frames.Next(); strings.HasSuffix(frame.Function, function) {
+				bytes += record.InUseBytes()
+				break
+			}
+		}
+	}
+	return bytes
 }
 
 // It keeps an address and a state for each process, as the plan has a number for each.
 func TestAServersMemoryHardlyGrowsWithTheNetwork(t *testing.T) {
 	narrow, wide := serverBytes(t, 8), serverBytes(t, 64)
 	t.Logf("%d bytes at 8 shards, and %d at 64", narrow, wide)
-	if wide > narrow*12/10 {
+	if narrow <= 0 || wide > narrow*12/10 {
 		t.Errorf("it has %d bytes at 8 shards, and %d at 64", narrow, wide)
 	}
 }
