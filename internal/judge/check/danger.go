@@ -77,7 +77,7 @@ func (j *judge) danger(o *loadgen.Observation, scope roster.Span) {
 	levels := map[int]api.Level{}
 	for i := range o.Alarms {
 		if a := &o.Alarms[i]; a.Kind == api.Danger {
-			j.realDanger(a, at)
+			j.realDanger(a, o, at)
 			j.noteFirstAlarm(a)
 			j.newCellsAsk(a, o)
 			subregions, level := standing(a)
@@ -216,7 +216,7 @@ func meets(r *api.Rule, beyond, of int) bool {
 }
 
 // realDanger checks, once each, that an alarm's subregions met a rule and that its peak was read.
-func (j *judge) realDanger(a *api.Alarm, at api.Time) {
+func (j *judge) realDanger(a *api.Alarm, o *loadgen.Observation, at api.Time) {
 	d, h := &j.dangers, j.history
 	if p := a.Peak; p != nil && h.scope.Contains(p.Subregion) && p.Time > h.forgotten && !d.judged[[2]any{p.Sensor, p.Time}] {
 		d.judged[[2]any{p.Sensor, p.Time}] = true
@@ -240,10 +240,21 @@ func (j *judge) realDanger(a *api.Alarm, at api.Time) {
 			continue
 		}
 		d.judged[key] = true
-		if d.changed == 0 && !j.mayHaveAlarmed(s, interval{began - clockError - h.skew, at + h.skew}) {
+		if d.changed == 0 && !takesOver(a, s, o) && !j.mayHaveAlarmed(s, interval{began - clockError - h.skew, at + h.skew}) {
 			j.breach(dangerIsReal, at, "alarm %s covers subregion %d, whose readings have met no rule since %v", a.ID, s, began)
 		}
 	}
+}
+
+// takesOver reports whether an alarm opened just as an older one of a subregion closed by itself, as when districts are redrawn.
+// The danger stands until it is known to be over, so it need not meet a rule just then.
+func takesOver(a *api.Alarm, s int, o *loadgen.Observation) bool {
+	const together = 2 * second
+	return slices.ContainsFunc(o.Alarms, func(old api.Alarm) bool {
+		clears := func(x api.Action) bool { return x.What == api.VerbClear && x.Subject == old.ID }
+		return old.Kind == api.Danger && old.Opened < a.Opened && slices.Contains(old.Affected, s) &&
+			old.Closed != nil && max(*old.Closed-a.Opened, a.Opened-*old.Closed) <= together && !slices.ContainsFunc(o.Actions, clears)
+	})
 }
 
 func (j *judge) mayHaveAlarmed(s int, during interval) bool {
