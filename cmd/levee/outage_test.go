@@ -41,6 +41,8 @@ func TestAFloodInsideAnOutageReachesTheEngineer(t *testing.T) {
 
 	p.see("#verdict .badge", "unavailable")
 	p.see("#gaps", "undetermined", "kPa")
+	p.unfold("[data-kind=danger]")
+	p.unfold("[data-kind=node-down]")
 	p.see("[data-kind=danger]", "in subregion 5", "carried along the levee")
 	p.see("[data-kind=node-down]", "subregions 3–7", "are still heard")
 	if text := levee(t, 5, "query", "pressure > 80", "--subregions", "5", "--dir", r.dir); !strings.Contains(text, "carried along the levee") {
