@@ -30,8 +30,8 @@ One commit against its parent, on seeds that had not been seen. All but the firs
 | Figure | Before | After | Method |
 |---|--:|--:|---|
 | Cores to judge 200 flooded subregions | 0.045 | 0.010 to 0.016 | `BenchmarkJudgingByAge`, from 10 to 35 minutes, on a busy machine. "Before" is [the earlier run](running-tallies.md) |
-| … with 4% of readings late | 0.09 | 0.029 to 0.050 | The same |
-| … with 60% late | 0.16 | 0.049 to **0.061** | The same. The target is 0.05 |
+| … with 4% of readings late | 0.09 | 0.029 to 0.050 | The same, in two runs |
+| … with 60% late | 0.16 | 0.045 to **0.061** | The same. The target is 0.05 |
 | Asks in 12 hours of the hurricane | 111; 105 | 70; 67 | 9 small subregions, seeds 9301 and 9302 |
 | … that are needless: returns, or in doubt | 25; 22 | 3; 3 | |
 | … that are reminders | 21; 21 | 33; 33 | Silences now remind too |
@@ -42,8 +42,10 @@ One commit against its parent, on seeds that had not been seen. All but the firs
 | Time until each of its 37 subregions with a danger has an alarm | | The same, or one look later for one | |
 | A flood of 33%, from its start to its alarm: median; slowest; needless alarms | 8.0; 14.4 s; 0 | The same | `levee study danger --subregions 40` |
 | False misbehaviour alarms in 11 flooded hours | 0 | 0 | `levee study floods`, one seed |
+| Masking subregions of the surge that alarm, of 50 | 32 | 28 | 25 seeds. The detector reads no alarm, and ten seeds of `masking` give the very same figures |
 | Runs of the study of drowning that alarm with nobody dead, of 40 | 3 | 4 | Two seeds. All say "unheard" |
 | Drownings in a deep flood that take over 80 s to ask, of 24 | 2 | 3 | Eight seeds. The slowest took 201 s, and now 271 |
+| Bytes of heap for a past alarm, in its log and the index | 3,163 | **3,365** | 10,000 acknowledged outages |
 | Lines in `alarm`, `cell`, `danger` and `watch`, without tests | 11,963 | 10,030 | |
 
 ## Wrong guesses
