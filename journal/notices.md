@@ -43,6 +43,8 @@ A process has one post in flight, and up to four if replies take over a second. 
 So after a `429`, a call for action comes back when it was told to, and the rest give way for longer: up to 8 s for a warning, 16 s for a node, and 30 s for what asks for nothing.
 With 12 shards that have 240 lesser alarms waiting, the call for action arrives within 15 s in each of 20 seeds.
 
+Two replicas take alarms that are equal from opposite ends. So when all 13 blocks of a district call for action together, the receiver has each within 10 s, and the repeats afterwards.
+
 ### Pacing a desk
 
 [The gate](cells-gate.md#what-the-next-step-must-add) left this to the notices: water that hovers at a limit asks all the time, in some cell of some block.

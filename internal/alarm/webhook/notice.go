@@ -12,10 +12,12 @@ import (
 // mostBytes keeps an event, with its id, under the 20 KB that Standard Webhooks advises.
 const mostBytes = 19_000
 
-// Origin is what all of a process's events say of where they come from.
+// Origin is where a process's events come from. They do not say which replica it is.
 type Origin struct {
 	Network string
 	Shard   int
+	// Rank is its place among the shard's replicas.
+	Rank int
 }
 
 // notice returns the event of a change, and the checksum of its body.

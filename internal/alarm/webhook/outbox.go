@@ -156,7 +156,7 @@ func (o *outbox) next(now time.Time) *attempt {
 		if !w.letGo || now.Before(w.settles) || now.Before(w.retry.at) || !o.turns.allow(now, w.alarm.ID, u) {
 			continue
 		}
-		if first == nil || cmp.Or(u.compare(most), first.since.Compare(w.since), cmp.Compare(first.alarm.ID, w.alarm.ID)) > 0 {
+		if first == nil || cmp.Or(u.compare(most), first.since.Compare(w.since), o.among(first, w)) > 0 {
 			first, most = w, u
 		}
 	}
@@ -174,6 +174,15 @@ func (o *outbox) next(now time.Time) *attempt {
 	o.keep(w)
 	o.turns.begin(at)
 	return at
+}
+
+// among orders alarms that are equally urgent and began to wait together. Replicas take them from opposite
+// ends, so that a slow receiver has had each once before it is sent any repeat.
+func (o *outbox) among(a, b *waiting) int {
+	if o.origin.Rank%2 == 1 {
+		a, b = b, a
+	}
+	return cmp.Compare(a.alarm.ID, b.alarm.ID)
 }
 
 // done takes the reply to an attempt.

@@ -113,6 +113,23 @@ func TestACallForActionPassesWhatTwelveShardsHaveWaiting(t *testing.T) {
 	}
 }
 
+func TestADistrictThatFloodsAtOnceHasEachBlocksCallForActionInTenSeconds(t *testing.T) {
+	inVirtualTime(t, func(rc *receiver) {
+		rc.limit(2)
+		sh := shard{rc.newReplica(), rc.newReplica()}
+		for rank, p := range sh {
+			p.rank = rank
+			p.start()
+		}
+		for block := range 13 {
+			sh.edit(fmt.Sprint("b", block), danger(api.LevelAction, 0))
+		}
+		if time.Sleep(10 * time.Second); len(rc.news()) != 13 {
+			t.Errorf("it has had %d", rc.read)
+		}
+	})
+}
+
 // The district has 13 blocks in two shards, and each block asks about once a minute.
 func TestHoveringWaterCallsADeskAtMostTenTimesInTenMinutesAndAnythingGraverGoesAtOnce(t *testing.T) {
 	for seed := range uint64(20) {

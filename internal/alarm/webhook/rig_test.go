@@ -160,6 +160,7 @@ type replica struct {
 	rc       *receiver
 	disk     *words
 	path     string
+	rank     int
 	era      int
 	eraBegan api.Time
 	began    api.Time
@@ -178,7 +179,7 @@ func (rc *receiver) newReplica() *replica {
 func (p *replica) start() *replica {
 	p.desks = []Desk{{URL: "http://127.0.0.1/hook" + p.path, Secret: secret, Record: p.disk, Wants: func(*api.Alarm) bool { return true }}}
 	var err error
-	p.sender, err = New(Options{View: p.view, Hold: 1300 * time.Millisecond, Count: func(Outcome) {}, Log: slog.New(slog.DiscardHandler), Desks: func() []Desk {
+	p.sender, err = New(Options{Origin: Origin{Rank: p.rank}, View: p.view, Hold: 1300 * time.Millisecond, Count: func(Outcome) {}, Log: slog.New(slog.DiscardHandler), Desks: func() []Desk {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		return p.desks

@@ -17,7 +17,7 @@ func (s *Server) newWebhook() (_ *webhook.Sender, err error) {
 		return nil, err
 	}
 	return webhook.New(webhook.Options{
-		Origin: webhook.Origin{Network: s.Plan.ID(), Shard: s.shard}, Desks: s.desks, View: s.newAlarmViews().present,
+		Origin: webhook.Origin{Network: s.Plan.ID(), Shard: s.shard, Rank: s.Plan.Rank(s.Index)}, Desks: s.desks, View: s.newAlarmViews().present,
 		// A record may reach the other replica by way of a storage node.
 		Hold: 500*time.Millisecond + 2*s.Plan.Deadline,
 		Log:  s.Log, Now: s.trueTime, NowInDoubt: s.Node.ClockOutvotedByOne,
