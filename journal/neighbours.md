@@ -86,6 +86,9 @@ With the slow processes, the national lists took 0.2 s typically and the overvie
 | At a gateway | 1,001 | 2,256 | 2,245 | 0.69 to 0.76 |
 | At a far control process, which passes it to a gateway | 814 | 1,477 | 1,584 | 0.46 to 0.62 |
 
+**Wide streams.** `levee bench surge` with 5 shards of 6 subregions and 3,000 sensors, on three cores, with a lighter load of 3 consoles. It has slow processes, lost links and a lost shard, and the simulator kept up.
+Six streams through the gateways had no break, and no promise was broken in 4,317 labels. Readings surfaced by stream in 0.34 s typically, and 1.5 s at p99. The worst district and minute had 4.1 s, where the target is 2. The slowest reading was in a subregion under attack.
+
 The changes were not timed apart.
 
 ## What still grows
@@ -93,5 +96,5 @@ The changes were not timed apart.
 - A revision makes two calls from its maker to every process, and a backup and a lapsed growth make one.
 - A report, an export or a proof of the whole levee links one control process to every shard for two minutes. So does the search for a kept answer that no shard logs.
 - Where shards have no replicas, every process is a partner of every other, and watches it.
-- A process has an address and a state for each other: 8 to 15 KB more at 64 shards than at 8.
+- A process has an address and a state for each other: 12 KB more at 64 shards than at 8.
 - A control process is asked how it is in two ways: by `/readyz` for alarms, and by pulses for the choice of a replica. One would do.
