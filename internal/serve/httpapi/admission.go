@@ -36,7 +36,7 @@ func DefaultLimits() admit.Limits {
 func (c *call) clientOf(path string) admit.Client {
 	if strings.HasPrefix(path, shardPrefix) {
 		params := c.URL.Query()
-		return admit.Client{Name: path + " " + params.Get("client"), District: params.Get("from"), Duty: params.Get("duty") == "true", Round: params.Has("round"), Essential: params.Has("essential")}
+		return admit.Client{Name: path + " " + params.Get("client"), District: params.Get("client_district"), Duty: params.Get("duty") == "true", Round: params.Has("round"), Essential: params.Has("essential")}
 	}
 	return admit.Client{Name: c.host() + " " + cmp.Or(c.name, c.role.String()) + " " + path + " " + c.UserAgent(), District: c.chargedDistrict(), Duty: c.duty}
 }
@@ -69,11 +69,14 @@ func (c *call) chargedDistrict() string {
 	return ""
 }
 
+// clientParameters are all that onBehalfOf can set. A query has none of those names.
+var clientParameters = []string{"client", "client_district", "duty", "round", "essential"}
+
 // onBehalfOf returns the parameters by which another shard knows a call's client.
 func onBehalfOf(who admit.Client) string {
 	params := url.Values{"client": {shortName(who)}, "duty": {strconv.FormatBool(who.Duty)}}
 	if who.District != "" {
-		params.Set("from", who.District)
+		params.Set("client_district", who.District)
 	}
 	if who.Round {
 		params.Set("round", "true")

@@ -15,9 +15,10 @@ func (s *Server) stream(c *call) error {
 	if err != nil {
 		return err
 	}
-	if c.URL.Path == shardStreamPath { // these have named the call's client
-		params.Del("client")
-		params.Del("duty")
+	if c.URL.Path == shardStreamPath {
+		for _, name := range clientParameters {
+			params.Del(name)
+		}
 	}
 	sameStretches := s.whileMeansTheSame(params.Get("subregions"))
 	if err := s.resolveStretches(params); err != nil {

@@ -337,6 +337,21 @@ func TestAnotherShardsStreamBeginsWithoutTheRowsThatARoundWillBring(t *testing.T
 	t.Error("it was refused")
 }
 
+// A refusal here is retried for ever and in silence, and the stream's reader then lacks that shard's late readings.
+func TestAnotherShardStreamsOnBehalfOfAnyClient(t *testing.T) {
+	t.Parallel()
+	w, q := newWorld(t, settled), standing(4, 7)
+	who := admit.Client{Name: "desk", District: "North", Duty: true, Round: true, Essential: true}
+	path := shardStreamPath + "?" + q.Values().Encode() + "&" + onBehalfOf(who)
+	var refusal error
+	for _, err := range w.servers[0].peers.clients().shard(1).EventsAt(t.Context(), path) {
+		if refusal = err; err == nil {
+			return
+		}
+	}
+	t.Errorf("it was refused: %v", refusal)
+}
+
 func TestOtherShardsRowsAreCountedOnceForAllFeeds(t *testing.T) {
 	b := borrowedSheets{owned: roster.Span{First: 0, Last: 3}, feeds: map[sheet.Sheet]int{}}
 	of := func(subregion int, v roster.Value) sheet.Sheet {
