@@ -114,13 +114,15 @@ type Answer struct {
 	Latest [][]byte `json:"-"`
 	// Sheets is too: the rows of a stream's round that are not among Readings, packed and shared.
 	Sheets []unique.Handle[string] `json:"-"`
-	// Unlisted is too.
+	// GapSheets is likewise the gaps of such a round that are not among Gaps.
+	GapSheets []unique.Handle[string] `json:"-"`
+	// Unlisted is for control processes too.
 	Unlisted Unlisted `json:"-"`
 }
 
-// Unlisted sums up the gaps and pending entries that shards have counted instead of listing them.
+// Unlisted sums up the gaps and pending entries that shards have counted, or put in sheets, instead of listing them.
 type Unlisted struct {
-	// Parts has those with any, in order.
+	// Parts has those with any that were only counted, in order.
 	Parts []PartEntries
 	// Totals is what their sensors add to the Totals: the silent slots, less any others that were counted twice.
 	Totals Totals

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -48,3 +49,11 @@ func (o CutFlood) Alarming() query.Query {
 }
 
 func (o CutFlood) Plan() *roster.Plan { return o.plan }
+
+// AppendParts replaces an answer with that to a query.
+func (o CutFlood) AppendParts(a *api.Answer, q query.Query) {
+	q.EmptyAnswerIn(a)
+	for _, s := range q.Subregions {
+		o.AppendPart(a, q, s, sound)
+	}
+}

@@ -9,7 +9,9 @@ import (
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/ledger/excerpt"
+	"example.com/levee/internal/ledger/packed"
 	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/ledger/sheet"
 )
 
 var sound = ledger.Standing{Facts: availability.Sound()}
@@ -34,26 +36,74 @@ func BenchmarkOutage(b *testing.B) {
 	}
 	run("overview for a gateway", func() {
 		q := o.Alarming()
-		q.CountUpTo = q.To
+		q.CountUpTo, q.CountGaps = q.To, true
 		q.EmptyAnswerIn(a)
 		for _, s := range q.Subregions {
 			_, _ = o.CountPart(a, q, s, sound, func() error { return nil })
 		}
 		gaps = len(a.Gaps)
-		query.Unlist(o.Plan(), &q, a)
+		query.Abridge(o.Plan(), &q, a)
 		bytes = len(join.AppendPacked(nil, a, nil))
 	})
 	feed := query.Feed{Choice: new(o.Alarming()).Choice(o.Plan())}
 	run("round", func() {
 		q := o.Alarming()
 		q.Sheets = true
-		q.EmptyAnswerIn(a)
-		a.Sheets = nil
-		for _, s := range q.Subregions {
-			o.AppendPart(a, q, s, sound)
-		}
+		a.Sheets = nil // the feed has kept them
+		o.AppendParts(a, q)
 		query.ConcludeRound(o.Plan(), api.Query{}, a, false)
 		gaps = len(a.Gaps)
 		feed.Confirm(feed.Begin(), a)
 	})
+}
+
+// BenchmarkOutageBetweenProcesses is the work at each end for that shard's part of a gateway's round, but for the rows.
+// Half a second passes between two rounds.
+func BenchmarkOutageBetweenProcesses(b *testing.B) {
+	for _, end := range []string{"shard", "gateway"} {
+		b.Run(end+"/listed", func(b *testing.B) { roundsBetweenProcesses(b, end, false) })
+		b.Run(end+"/in sheets", func(b *testing.B) { roundsBetweenProcesses(b, end, true) })
+	}
+}
+
+func roundsBetweenProcesses(b *testing.B, timed string, inSheets bool) {
+	o, a := ledger.NewCutFlood(b, 200, 200), new(api.Answer)
+	var feed query.Feed
+	var reply []byte
+	at := func(place string) {
+		if b.StopTimer(); place == timed {
+			b.StartTimer()
+		}
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		at("gateway")
+		q, held := o.Alarming(), feed.GapSheets()
+		q.Sheets, q.HeldGaps = true, sheet.MarksOfEach(held)
+
+		at("neither") // the shard makes its views again for the first query, whichever that is
+		o.AppendParts(a, q)
+		at("shard")
+		o.AppendParts(a, q)
+		if a.Sheets = nil; inSheets {
+			query.Abridge(o.Plan(), &q, a)
+		}
+		reply = packed.AppendAnswer(reply[:0], a)
+
+		at("gateway")
+		_, err := packed.ReadAnswer(reply, a)
+		if err == nil {
+			a.GapSheets, err = sheet.RestoreGaps(a.GapSheets, held)
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+		query.ConcludeRound(o.Plan(), api.Query{}, a, false)
+		feed.Confirm(feed.Begin(), a)
+
+		at("neither")
+		o.Pass(query.AskEvery)
+		b.StartTimer()
+	}
+	b.ReportMetric(float64(len(reply)), "bytes")
 }

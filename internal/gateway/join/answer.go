@@ -8,6 +8,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/gateway"
 	"example.com/levee/internal/ledger/excerpt"
+	"example.com/levee/internal/ledger/packed"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
@@ -213,7 +214,7 @@ func (x *joining) unpack(share query.ShardSplit, body []byte) error {
 			unpacked.Put(parts)
 		}
 	}()
-	runs, err := readPacked(body, parts)
+	runs, err := packed.ReadAnswer(body, parts)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"unique"
@@ -12,6 +13,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/excerpt"
+	"example.com/levee/internal/ledger/packed"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -20,8 +22,10 @@ func TestAPackedAnswerLosesNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		a, got := rapid.Make[api.Answer]().Draw(t, "answer"), rapid.Make[api.Answer]().Draw(t, "what the room held")
 		a.Readings = append(a.Readings, api.Reading{Value: float64(rapid.IntRange(-5, 2000).Draw(t, "tenths")) / 10, KM: 12.345}, api.Reading{Value: math.Copysign(0, -1)})
-		for i := range a.Sheets { // reflection cannot make these
-			a.Sheets[i] = unique.Make(rapid.String().Draw(t, "sheet"))
+		for _, sheets := range [][]unique.Handle[string]{a.Sheets, a.GapSheets} { // reflection cannot make these
+			for i := range sheets {
+				sheets[i] = unique.Make(rapid.String().Draw(t, "sheet"))
+			}
 		}
 		got.From, got.To, got.Started, got.Heading = a.From, a.To, a.Started, a.Heading
 		packed := AppendPacked(nil, &a, nil)
@@ -36,8 +40,8 @@ func TestAPackedAnswerLosesNothing(t *testing.T) {
 }
 
 // readWhole gives the answer all of a reply's rows.
-func readWhole(packed []byte, a *api.Answer) error {
-	runs, err := readPacked(packed, a)
+func readWhole(reply []byte, a *api.Answer) error {
+	runs, err := packed.ReadAnswer(reply, a)
 	if err != nil {
 		return err
 	}
@@ -54,7 +58,7 @@ func allOf(a *api.Answer) string {
 	for _, field := range reflect.ValueOf(a).Elem().Fields() {
 		fields = append(fields, field.Interface())
 	}
-	for _, sheet := range a.Sheets {
+	for _, sheet := range slices.Concat(a.Sheets, a.GapSheets) {
 		fields = append(fields, sheet.Value())
 	}
 	text, err := json.Marshal(fields)

@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/gateway"
+	"example.com/levee/internal/ledger/packed"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/codec"
 )
@@ -21,7 +22,7 @@ func (j *Joiner) Rows(q query.Query, a *api.Answer) error {
 	}
 	switch reply := &result.Replies[0]; reply.Outcome {
 	case gateway.Answered:
-		_, err = readPacked(reply.Body, a)
+		_, err = packed.ReadAnswer(reply.Body, a)
 		return err
 	case gateway.Refused:
 		return reply.Problem

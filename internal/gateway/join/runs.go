@@ -2,6 +2,7 @@ package join
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"sync"
 
@@ -16,6 +17,8 @@ import (
 // A run is its subregion (4 bytes), its number of rows (4) and its first row's time (8). Each row is then its time since that
 // (4), its sensor (4), its value (2) and its position (1). A run of no rows ends them.
 const runHeaderBytes, packedRowBytes = 16, 11
+
+var errNotRuns = errors.New("the reply does not end in packed rows")
 
 var order = binary.LittleEndian
 
@@ -67,7 +70,7 @@ func readRuns(packed []byte, list *excerpt.List, places *Places, plan *roster.Pl
 		list.Take(places.of(plan, subregion), count)
 		packed = packed[count*packedRowBytes:]
 	}
-	return errNotPacked
+	return errNotRuns
 }
 
 // Places keeps what the rows of each subregion have in common, for all of a process's answers. It is safe for concurrent use.

@@ -32,7 +32,7 @@ func (j *Joiner) Date(q *query.Query) error {
 		// An offer takes no storage node, so it gets less time than one does.
 		result, err := j.ask(&gateway.Request{Kind: OfferKind, Patience: j.Plan.Deadline / 2}, shares, func(subregions []int) []byte {
 			part := *q
-			part.Subregions, part.Bordering, part.Held = subregions, nil, nil
+			part.Subregions, part.Bordering, part.Held, part.HeldGaps = subregions, nil, nil, nil
 			return codec.Encode(&part)
 		})
 		if err != nil {
@@ -61,7 +61,8 @@ func (j *Joiner) Hasty(a *api.Answer, earliest roster.Time) bool {
 
 // PartOf returns what one shard is asked of a query, at the moment when it is sent. It carries this process's clock, for the shard to check.
 func (j *Joiner) PartOf(q query.Query, subregions []int) query.Query {
-	q.Held = q.Held.Within(subregions[0], subregions[len(subregions)-1])
+	first, last := subregions[0], subregions[len(subregions)-1]
+	q.Held, q.HeldGaps = q.Held.Within(first, last), q.HeldGaps.Within(first, last)
 	q.Subregions, q.Sliding = subregions, false
 	q.Sent = j.Now()
 	q.Unchecked = j.Unchecked(q.Sent)

@@ -9,6 +9,7 @@ import (
 )
 
 // An answer from an outage has megabytes of gaps. Their room is used again, since to make and collect it took more time than to find them.
+// See journal/gaps-in-an-outage.md.
 
 // The room for fewer gaps than leastPooled stays with its answer, and that for more than mostPooled is left to the collector.
 const leastPooled, mostPooled = 256, 512 << 10

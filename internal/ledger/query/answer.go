@@ -47,6 +47,7 @@ func Append(whole, more *api.Answer) {
 	whole.Tallies = append(whole.Tallies, more.Tallies...)
 	whole.Latest = append(whole.Latest, more.Latest...)
 	whole.Sheets = append(whole.Sheets, more.Sheets...)
+	whole.GapSheets = append(whole.GapSheets, more.GapSheets...)
 	appendUnlisted(&whole.Unlisted, &more.Unlisted)
 }
 

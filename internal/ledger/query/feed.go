@@ -76,16 +76,21 @@ func ConcludeRound(plan *roster.Plan, q api.Query, a *api.Answer, totalsWanted b
 	}
 }
 
-// Head returns the answer that the events so far add up to, but for the rows of its Sheets. It is valid until the next call.
+// Head returns the answer that the events so far add up to, but for the rows of its Sheets, and with some gaps in its GapSheets. It is valid until the next call.
 func (f *Feed) Head() *api.Answer { return &f.standing.Answer }
 
-// Sheets returns those that the feed refers to. The list never changes.
+// Sheets returns those of rows that the feed refers to. The list never changes.
 func (f *Feed) Sheets() []sheet.Sheet { return f.standing.cursor.Sheets }
+
+// GapSheets is Sheets for gaps.
+func (f *Feed) GapSheets() []sheet.Sheet { return f.standing.GapSheets }
 
 // Snapshot returns all that the events so far add up to.
 func (f *Feed) Snapshot() *Snapshot {
 	s := &Snapshot{Head: new(api.Answer), cursor: f.standing.cursor}
-	_ = s.Head.Apply(api.Event{Answer: f.Head()}) // it copies the lists
+	head := *f.Head()
+	head.Gaps, head.GapSheets = f.standing.allGaps(), nil
+	_ = s.Head.Apply(api.Event{Answer: &head}) // it copies the lists, and sorts them
 	return s
 }
 
@@ -113,7 +118,7 @@ func (f *Feed) Hear(e api.Entries) *api.Change {
 	return change
 }
 
-// Confirm takes a round's answer, of which it keeps only the list of Sheets, with no bare marks. It returns the
+// Confirm takes a round's answer, of which it keeps only the lists of Sheets and GapSheets, with no bare marks. It returns the
 // change, if any, and the label that follows it. Both are nil if a later round
 // has overtaken this one.
 func (f *Feed) Confirm(r Round, a *api.Answer) (*api.Change, *api.Labeling) {

@@ -61,7 +61,7 @@ func (f *Feed) passedUnsent(from api.Time) *api.Entries {
 	unsent := f.standing.changeFor(passed).Entries
 	unsent.Readings = slices.Compact(unsent.Readings)
 	unsent.Pending = slices.DeleteFunc(unsent.Pending, func(p api.Pending) bool {
-		return slices.ContainsFunc(f.standing.Gaps, func(g api.Gap) bool {
+		return slices.ContainsFunc(f.standing.gapsIn(p.Subregion), func(g api.Gap) bool {
 			return g.Sensor == p.Sensor && g.From == p.Time && g.Band != nil && reflect.DeepEqual(*g.Band, p.Band)
 		})
 	})

@@ -22,13 +22,14 @@ type standing struct {
 // spareLists has the room of standing answers that have been replaced. To make it anew for each label was a quarter of all garbage.
 var spareLists = sync.Pool{New: func() any { return new(api.Answer) }}
 
-// standingOf takes a round's answer, and keeps only its Sheets.
+// standingOf takes a round's answer, and keeps only its Sheets and GapSheets.
 func standingOf(a *api.Answer, choice *sheet.Choice) (s standing) {
 	room := spareLists.Get().(*api.Answer)
 	s.Answer = *a
-	s.Subregions, s.Gaps = refill(room.Subregions, a.Subregions), append(excerpt.GrowGaps(emptied(room.Gaps), len(a.Gaps)), a.Gaps...)
+	s.Subregions, s.Gaps = refill(room.Subregions, a.Subregions), copyOfGaps(room.Gaps, a.Gaps)
 	s.Pending, s.Readings = refill(room.Pending, a.Pending), refill(room.Readings, a.Readings)
 	s.Sort()
+	s.Unlisted = api.Unlisted{}
 	s.Counted, s.Sheets, s.cursor = nil, nil, sheet.Cursor{Choice: choice, Sheets: a.Sheets, From: a.From, To: a.To}
 	// News stretches the window, but the answer has accounted for no slot beyond its own.
 	s.Watermark = min(s.Watermark, s.To)
@@ -105,9 +106,11 @@ func (s *standing) keepUnanswered(before *standing) {
 func (s *standing) changeTo(next *standing) api.Change {
 	gone, added := s.cursor.MoveTo(&next.cursor)
 	// A row that was listed and is now the cursor's is on both sides, and so in no change.
-	before := api.Answer{Gaps: s.Gaps, Pending: s.Pending, Readings: joined(gone, s.Readings)}
-	after := api.Answer{Gaps: next.Gaps, Pending: next.Pending, Readings: joined(added, next.Readings)}
-	return before.ChangeTo(&after)
+	before := api.Answer{Pending: s.Pending, Readings: joined(gone, s.Readings)}
+	after := api.Answer{Pending: next.Pending, Readings: joined(added, next.Readings)}
+	change := before.ChangeTo(&after)
+	change.Gone.Gaps, change.Gaps = s.gapsChangeTo(next)
+	return change
 }
 
 // joined returns the readings of two sorted lists in order.

@@ -4,17 +4,37 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/sheet"
 	"example.com/levee/internal/proto/roster"
 )
 
-// An overview needs only the numbers of an answer's gaps and pending entries. What Conclude does with gaps, it does for each sensor by
-// itself. So a shard can do that for the sensors that no other shard accounts for, and send only numbers for them.
+// An overview needs only the numbers of an answer's gaps, and a stream only those that have changed. What Conclude does with gaps,
+// it does for each sensor by itself. So a shard does that for the sensors that no other shard accounts for, and need not list theirs.
 //
-// Invariant: once it is concluded, an answer has the same label, parts, totals and EntryCounts, whether or not its shards called Unlist.
+// Invariant: once it is concluded, an answer has the same label, parts and totals, whether or not its shards have abridged it.
+// With CountGaps it has the same EntryCounts too. Otherwise its list and its GapSheets have the same gaps between them.
 
-// Unlist counts the pending entries and gaps of one shard's answer to q in its Unlisted, and takes them off its lists.
-// It leaves the gaps of the sensors that another shard may list too.
-func Unlist(plan *roster.Plan, q *Query, a *api.Answer) {
+// An answer has its gaps in sheets if it has at least so many for each part. Fewer cost less as a list.
+const fewestGapsForSheets = 2
+
+// Abridge leaves out of one shard's answer to q what the process that has asked does not need, or holds already.
+func Abridge(plan *roster.Plan, q *Query, a *api.Answer) {
+	a.Sheets = sheet.Abridge(a.Sheets, q.Held)
+	switch {
+	case q.CountGaps:
+		unlistOwnGaps(plan, q, a, func() {
+			a.Unlisted.Parts = slices.DeleteFunc(EntryCounts(a), func(n api.PartEntries) bool { return n.Gaps+n.Pending == 0 })
+			a.Pending = a.Pending[:0]
+		})
+	case q.Sheets && len(a.Gaps) >= fewestGapsForSheets*len(a.Subregions):
+		unlistOwnGaps(plan, q, a, func() {
+			a.GapSheets = sheet.Abridge(sheet.OfGaps(api.Time(plan.Period.Milliseconds()), a.Gaps), q.HeldGaps)
+		})
+	}
+}
+
+// unlistOwnGaps leaves in an answer's list only the gaps of sensors that another shard may list too. It calls take while the list has just the others.
+func unlistOwnGaps(plan *roster.Plan, q *Query, a *api.Answer, take func()) {
 	period := api.Time(plan.Period.Milliseconds())
 	a.Unlisted.Newest = newestGap(a)
 	reconcile(period, a, nil)
@@ -23,9 +43,9 @@ func Unlist(plan *roster.Plan, q *Query, a *api.Answer) {
 	var sharedCounted []api.Counted
 	a.Gaps, sharedGaps = divide(a.Gaps, func(g *api.Gap) bool { return shared(g.Subregion, g.Sensor) })
 	a.Counted, sharedCounted = divide(a.Counted, func(c *api.Counted) bool { return len(q.Bordering) > 0 && nearBorder(plan, c.Sensor) })
-	a.Unlisted.Parts = slices.DeleteFunc(EntryCounts(a), func(n api.PartEntries) bool { return n.Gaps+n.Pending == 0 })
 	a.Unlisted.Totals = totals(period, &api.Answer{Gaps: a.Gaps, Counted: a.Counted}, nil)
-	a.Gaps, a.Counted, a.Pending = append(a.Gaps[:0], sharedGaps...), append(a.Counted[:0], sharedCounted...), a.Pending[:0]
+	take()
+	a.Gaps, a.Counted = append(a.Gaps[:0], sharedGaps...), append(a.Counted[:0], sharedCounted...)
 }
 
 // sharedSensors returns nearBorder for a sensor that a subregion lists. Most subregions are too far from a border for any to be.

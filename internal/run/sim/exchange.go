@@ -79,7 +79,7 @@ func (x *exchange) begin(entry *front) {
 		return
 	}
 	if x.round != nil {
-		x.whole.Sheets, x.whole.Held = true, sheet.MarksOf(x.round.held)
+		x.whole.Sheets, x.whole.Held, x.whole.HeldGaps = true, sheet.MarksOf(x.round.held), sheet.MarksOfEach(x.round.heldGaps)
 	}
 	x.whole.Sliding = x.Query.Last != 0
 	shares := query.Split(entry.plan, x.whole.Subregions)
@@ -114,7 +114,6 @@ func (h *controlHost) answer(q query.Query, done func(a, plain *api.Answer)) {
 	read := func() {
 		a := pending.Answer()
 		h.charge(time.Duration(len(a.Subregions))*priceOfPart + time.Duration(len(a.Readings))*priceOfRow)
-		a.Sheets = sheet.Abridge(a.Sheets, q.Held)
 		if !q.Sheets || h.sim.options.Labelled == nil {
 			done(a, nil)
 			return

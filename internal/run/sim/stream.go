@@ -60,7 +60,7 @@ func (st *streamClient) tick() {
 	for _, share := range query.Split(st.sim.Plan, c.query.Subregions) {
 		c.sources[share.Shard] = st.sim.replicaFor(c.entry, share.Shard)
 	}
-	round := &streamRound{Round: c.feed.Begin(), held: c.feed.Sheets(), choice: c.feed.Choice}
+	round := &streamRound{Round: c.feed.Begin(), held: c.feed.Sheets(), heldGaps: c.feed.GapSheets(), choice: c.feed.Choice}
 	c.rounds++
 	x := st.sim.newExchange(st.Query, func(x *loadgen.Exchange) {
 		c.rounds--

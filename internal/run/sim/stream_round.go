@@ -11,9 +11,9 @@ import (
 // streamRound is what a stream's round has beyond an ordinary query.
 type streamRound struct {
 	query.Round
-	// held are the feed's sheets when the round began.
-	held   []sheet.Sheet
-	choice *sheet.Choice
+	// held and heldGaps are the feed's sheets when the round began.
+	held, heldGaps []sheet.Sheet
+	choice         *sheet.Choice
 	// plain is for Options.Labelled.
 	plain *api.Answer
 }
@@ -40,6 +40,9 @@ func (x *exchange) concludeRound() {
 	if x.Answer.Sheets, err = sheet.Restore(x.Answer.Sheets, x.round.held); err != nil {
 		x.sim.fail(err)
 	}
+	if x.Answer.GapSheets, err = sheet.RestoreGaps(x.Answer.GapSheets, x.round.heldGaps); err != nil {
+		x.sim.fail(err)
+	}
 	if x.sim.options.Labelled == nil {
 		return
 	}
@@ -53,11 +56,12 @@ func (x *exchange) concludeRound() {
 	query.Conclude(x.sim.Plan, x.Query.Query, x.round.plain)
 }
 
-// listRows gives a round's answer its rows as an ordinary one has them, so that the checker can read it.
+// listRows gives a round's answer its rows and gaps as an ordinary one has them, so that the checker can read it.
 func (x *exchange) listRows() {
 	if x.round != nil {
 		feed := query.Feed{Choice: x.round.choice}
 		feed.Confirm(feed.Begin(), x.Answer)
-		x.Answer.Readings = feed.Snapshot().Answer().Readings
+		whole := feed.Snapshot().Answer()
+		x.Answer.Readings, x.Answer.Gaps = whole.Readings, whole.Gaps
 	}
 }

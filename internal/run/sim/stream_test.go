@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -56,6 +57,34 @@ faults:
 	if err != nil {
 		t.Fatal(err)
 	}
+	holdStreamsToPlainAnswers(t, sc, "a row", "a late reading", "a second version", "a row of a shard that did not answer")
+}
+
+// Shards of eight subregions have sensors that are theirs alone, whose gaps go between processes as sheets.
+func TestAStreamEqualsThePlainAnswerInAFloodedOutage(t *testing.T) {
+	t.Parallel()
+	for seed := range 2 {
+		sc, err := scenario.Parse(t.Name(), fmt.Appendf(nil, `
+extends: storm
+seed: %d
+layout: {subregions: 16, sensors: 40, length: 150}
+deployment: {shard_size: 8}
+queries: {rate: 0, census: 0, watch: 1, streams: 1}
+values: {floods: [{subregions: all, at: 10s, rise: 10s, share: 0.8}]}
+faults:
+  - {what: cut, who: storage 2-4, from: control, at: 20s, for: 140s}
+  - {what: cut, who: storage 7-11, from: control, at: 40s, for: 130s}
+  - {what: kill, who: control 0, at: 100s, for: 20s}
+  - {what: kill, who: control 3, at: 130s, for: 20s}`, 1+seed))
+		if err != nil {
+			t.Fatal(err)
+		}
+		holdStreamsToPlainAnswers(t, sc, "a row", "a late reading", "hundreds of gaps")
+	}
+}
+
+// holdStreamsToPlainAnswers also requires that some stream has had each of some things.
+func holdStreamsToPlainAnswers(t *testing.T, sc *scenario.Scenario, things ...string) {
 	sums, seen := map[string]*api.Answer{}, map[string]int{}
 	streamed := func(e *loadgen.Streamed) {
 		if sums[e.Name] == nil {
@@ -80,6 +109,7 @@ faults:
 		if len(unexplained)+len(c.Gone.Readings)+len(c.Gaps)+len(c.Gone.Gaps) > 0 || sum.Label != plain.Label || sum.From != plain.From {
 			t.Fatalf("at %v, %s is %s and not %s, lacks %+v, and has %+v and %+v too many", plain.To, name, sum.Label, plain.Label, c.Gone, unexplained, c.Gaps)
 		}
+		seen["hundreds of gaps"] += count(len(plain.Gaps) > 500)
 		seen["a row"] += len(plain.Readings)
 		seen["a second version"] += count(strings.Contains(part(3).Reason, "two versions"))
 	}
@@ -87,7 +117,7 @@ faults:
 	if err != nil || r.BrokenPromises > 0 {
 		t.Fatal(r, err)
 	}
-	for _, what := range []string{"a row", "a late reading", "a second version", "a row of a shard that did not answer"} {
+	for _, what := range things {
 		if seen[what] == 0 {
 			t.Errorf("no stream had %s", what)
 		}

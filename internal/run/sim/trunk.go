@@ -161,6 +161,7 @@ func (t *trunk) answer(question *message.Question) *api.Problem {
 	h.answer(q.Query, func(a, plain *api.Answer) {
 		verdict := h.judge.Of(h.time(), a)
 		head.Rank, head.Doubts = verdict.Rank, verdict.Doubts
+		query.Abridge(h.plan, &q.Query, a)
 		body := join.AppendPacked(nil, a, nil)
 		h.sim.notePlain(body, plain)
 		t.outlet.Reply(head, body)

@@ -9,7 +9,6 @@ import (
 	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/query"
-	"example.com/levee/internal/ledger/sheet"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/shard/clock"
@@ -46,7 +45,7 @@ func answerShare(s *Server, c *call, body []byte) ([]byte, error) {
 	rows := excerptLists.Get().(*excerpt.List)
 	defer recycleList(rows)
 	limit := min(q.MaxEntries, maxEntries)
-	if q.CountGaps { // most of which will not be in the reply
+	if q.CountGaps || q.Sheets { // the reply will not list most gaps
 		limit = maxEntries
 	}
 	a, err := s.gather(c, q.Query, rows, limit)
@@ -58,10 +57,7 @@ func answerShare(s *Server, c *call, body []byte) ([]byte, error) {
 		return nil, c.clockTrouble // it has been put right since, but nothing has checked the query's dates
 	}
 	c.verdict = new(s.judge.Of(s.Now(), a))
-	a.Sheets = sheet.Abridge(a.Sheets, q.Held)
-	if q.CountGaps {
-		query.Unlist(s.Plan, &q.Query, a)
-	}
+	query.Abridge(s.Plan, &q.Query, a)
 	if join.Entries(a, rows) > q.MaxEntries {
 		return nil, tooMany(q.MaxEntries)
 	}

@@ -21,6 +21,9 @@ const (
 // holdMemory charges for what the feed keeps. A new feed is refused as soon as memory is short, so that one which stands need not end.
 func (f *feed) holdMemory() error {
 	bytes := leastFeedBytes + 2*room(f.query.Sensors) + footprint(f.events.Head()) + room(f.events.Sheets()) + newsBytes*int64(f.events.Unconfirmed())
+	for _, gaps := range f.events.GapSheets() {
+		bytes += int64(sheet.Bytes(gaps))
+	}
 	if !f.labelled {
 		if f.feeds.borrowed.full() && !f.feeds.server.ownsAll(f.resolved.Subregions) {
 			return admit.ErrFull

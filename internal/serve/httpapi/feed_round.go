@@ -17,8 +17,8 @@ import (
 type round struct {
 	query.Round
 	sources resume.Sources
-	// held are the feed's sheets when the round began, and sheets are the answer's in full.
-	held, sheets []sheet.Sheet
+	// held and heldGaps are the feed's sheets when the round began, and sheets are the answer's rows in full.
+	held, heldGaps, sheets []sheet.Sheet
 	// mayOpen is set if its answer may be some reader's first.
 	mayOpen bool
 	answer  *api.Answer
@@ -61,7 +61,7 @@ func (f *feed) begin(ctx context.Context) {
 		return
 	}
 	f.rounds++
-	r := round{Round: f.events.Begin(), sources: f.sources(f.level), held: f.events.Sheets()}
+	r := round{Round: f.events.Begin(), sources: f.sources(f.level), held: f.events.Sheets(), heldGaps: f.events.GapSheets()}
 	f.feeds.mu.Lock()
 	if len(f.joining) > 0 {
 		f.waiting, f.joining = append(f.waiting, joined{f.joining, r.Round}), nil
@@ -101,7 +101,7 @@ func (f *feed) ask(c *call, r *round) (err error) {
 	c.permit = r.permit
 	q.Sliding, q.Sheets = f.query.Last != 0, true
 	if !s.ownsAll(q.Subregions) {
-		q.Held = sheet.MarksOf(r.held)
+		q.Held, q.HeldGaps = sheet.MarksOf(r.held), sheet.MarksOfEach(r.heldGaps)
 	}
 	r.answer, err = s.answer(c, q)
 	if err != nil {
@@ -109,7 +109,10 @@ func (f *feed) ask(c *call, r *round) (err error) {
 	}
 	query.ConcludeRound(s.Plan, f.query.Query, r.answer, r.mayOpen || f.query.AllParts)
 	r.doubtedShards = c.doubtedShards
-	r.sheets, err = sheet.Restore(r.answer.Sheets, r.held)
+	if r.sheets, err = sheet.Restore(r.answer.Sheets, r.held); err != nil {
+		return err
+	}
+	r.answer.GapSheets, err = sheet.RestoreGaps(r.answer.GapSheets, r.heldGaps)
 	return err
 }
 
