@@ -136,8 +136,8 @@ func lineOpensItsSubregion(p page, _ running) {
 }
 
 func staffOpenOnTheirDistrict(p page, r running) {
-	p.withToken(r, "sam", "--district", "South")
-	p.see("#role", "South")
+	p.withToken(r, "sam", "--district", "South", "--expires", "8h")
+	p.see("#role", "South", "until ")
 	p.see("#trust", "of 6 subregions")
 	p.see("#alarms [data-kind=silence]", "Acknowledge")
 	p.see("#silent", "Subregion 9")
@@ -186,12 +186,15 @@ func lengthsAreToldApart(p page, _ running) {
 	p.see("#verdict", "in subregion 10, at km 1-1.1.")
 }
 
-// followedSensorHasARate drops the rate at the series' end, which one sensor lacks at the usual period of 30 s.
+// followedSensorHasARate has a series as one sensor's is at the usual period of 30 s: only a long step has a rate, and the last is a sliver.
 func followedSensorHasARate(p page, _ running) {
-	p.alter("v1/series", "a => ({...a, subregions: a.subregions.map(s => ({...s, rate: undefined}))})")
-	p.visit("?kind=pressure&subregions=4&last=10m&live=on")
+	p.eval("performance.clearResourceTimings()")
+	p.alter("v1/series", `a => ({...a, subregions: a.subregions.map(s => ({...s, rate: undefined,
+		steps: [{...s.steps[0], rate: {direction: 'rising', per_minute: 7.5, margin: 2, from: a.from, to: a.to}}, {...s.steps[0], rate: undefined}]}))})`)
+	p.visit("?kind=pressure&subregions=4&last=10m")
 	p.click("#follow")
-	p.see("#followed", "Its readings were ", "kPa a minute")
+	p.see("#followed", "Its readings were rising by 7.5")
+	p.require("performance.getEntriesByType('resource').some(e => /series.*sensors=.*step=32s/.test(e.name))")
 }
 
 func nothingIsCoveredOrFaint(p page, _ running) {

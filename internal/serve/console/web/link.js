@@ -156,6 +156,12 @@ async function statusOfAny() {
   }
 }
 
+/** A token's end is shown for the length of a shift before it, so that nobody is signed out unawares. @param {Status} status */
+function roleText({ token_name: name, role, token_district: district, token_expires: end, now: time }) {
+  const ending = !!end && Date.parse(end) - Date.parse(time) < 12 * 3600000;
+  return [name, role === 'operator' ? 'Operator' : 'Viewer (read only)', district, ending && `until ${clock(end)}`].filter(Boolean).join(' · ');
+}
+
 /** Resolves once the server has answered, and watches it from then on. @param {(why: string) => void} refused @returns {Promise<void>} */
 export function connect(refused) {
   setInterval(() => status && tick(), 250);
@@ -166,7 +172,7 @@ export function connect(refused) {
       if (!heard && !server) keepCopy();
       heard = performance.now();
       if (status.gateway === undefined) remember(status.controls); // a gateway's own status lists none
-      byId('role').textContent = [status.token_name, status.role === 'operator' ? 'Operator' : 'Viewer (read only)', status.token_district].filter(Boolean).join(' · ');
+      byId('role').textContent = roleText(status);
       signedOut = false;
       setOwnShard(status.controls.find((c) => c.control === status.control)?.shard);
       setLost('');

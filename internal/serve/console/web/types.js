@@ -10,7 +10,7 @@
 /** @typedef {{subregion: number, state: string, reason?: string, audited: string, newest?: string, copies: number, challenges: number, dropped?: number, troubles?: string[]}} StorageNode */
 /**
  * @typedef {{control: number, gateway?: number, clock: {state: string, reason?: string}, edition: number, on_standby?: number[], no_standby_left?: number[], controls: {control: number, shard?: number, state: string, reason?: string, url?: string, troubles?: string[]}[],
- *   role: string, token_name?: string, token_district?: string, now: string, watermark: string, start: string, subregions: number, sensors: number,
+ *   role: string, token_name?: string, token_district?: string, token_expires?: string, now: string, watermark: string, start: string, subregions: number, sensors: number,
  *   period_seconds: number, length: number, width: number, limits: Record<string, Limits>, nodes: StorageNode[]}} Status
  */
 /** @typedef {{edition: number, breaks: number[], stretches: {name: string, subregions: number[], km?: number, protects?: string}[], districts: {name: string, subregions: string}[]}} Settings */
