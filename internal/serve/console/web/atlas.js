@@ -50,6 +50,9 @@ function drawStroke(name, data, trace) {
   strokes.get(name)?.setLatLngs(trace(data));
 }
 
+/** About how long a subregion is drawn. */
+const subregionPixels = () => (100 * status.length) / map.distance(map.containerPointToLatLng([0, 0]), map.containerPointToLatLng([100, 0]));
+
 /** The km at which a danger stands at a level. @param {Alarm} alarm @param {string} level */
 function kmAt({ cells, level: worst, km, subregions }, level) {
   if (cells) return cells.filter((run) => run.level === level).map((run) => [run.km.from, run.km.to]);
@@ -60,6 +63,7 @@ function draw() {
   byId('atlas-unknown').hidden = situation.cells.size > 0 && situation.dangers !== null;
   byId('atlas-unknown').textContent = `? ${situation.cells.size > 0 ? 'The alarms are' : 'The readings and labels are'} not known`;
   if (lines.length === 0) return;
+  byId('atlas').classList.toggle('far', subregionPixels() < 1);
   const [cells, opened] = [[...situation.cells.values()], Number(params().get('map') ?? NaN)];
   drawStroke('beyond', status.subregions, (count) => along([[0, count - 1]]));
   // A subregion of which nothing is known keeps the faint line of those beyond the view.
@@ -69,7 +73,7 @@ function draw() {
   for (const level of ['warning', 'action']) {
     drawStroke(level, situation.dangers?.flatMap((alarm) => kmAt(alarm, level)) ?? [], (all) => all.flatMap(([from, to]) => between(from, to)));
   }
-  drawPins(map);
+  drawPins(map, status.length / 1000 / subregionPixels());
 }
 
 /** A map that lacks a part of the levee must say so, or that part would seem calm. @param {string} [failure] */
@@ -112,9 +116,8 @@ function describe(event) {
 function choose(event) {
   const place = pointedAt(event);
   if (!place) return;
-  const { subregion, at } = place;
-  const pixels = map.latLngToContainerPoint(at.toBounds(status.length).getNorthWest()).distanceTo(map.latLngToContainerPoint(at.toBounds(status.length).getNorthEast()));
-  const part = holds(view.runs, subregion) ? pixels < leastToOpen && partHolding(subregion) : districtOf(subregion)?.name ?? 'all';
+  const { subregion } = place;
+  const part = holds(view.runs, subregion) ? subregionPixels() < leastToOpen && partHolding(subregion) : districtOf(subregion)?.name ?? 'all';
   if (part) showView(part);
   else openMap(subregion);
 }

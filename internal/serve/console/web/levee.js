@@ -158,7 +158,7 @@ const accounted = new Map();
 function unaccountedText(out, nodes) {
   const signed = new Map(nodes.filter((n) => n.state === 'down' && n.audited > status.start).map((n) => [n.subregion, n.audited]));
   const oldest = out.map((s) => accounted.get(s) ?? signed.get(s) ?? '').reduce((a, b) => (a < b ? a : b));
-  return oldest ? ['? Up to ', age(oldest), ` not accounted for in ${places(out, 3)}`] : `? Not accounted for: ${places(out, 3)}`;
+  return oldest ? ['? Up to ', age(oldest), ` not accounted for in ${places(out, 1)}`] : `? Not accounted for: ${places(out, 1)}`;
 }
 
 /** @param {StorageNode[]} nodes */

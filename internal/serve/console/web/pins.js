@@ -78,9 +78,11 @@ function caption({ id, peak }, at) {
   if (!peak || !holds(view.runs, peak.subregion)) return [];
   const stretches = names.stretches.filter((stretch) => stretch.subregions.includes(peak.subregion));
   const [value, name] = [measure(peak.value, unitOf(peak.kind)), stretches.find((stretch) => stretch.protects)?.protects ?? stretches[0]?.name];
-  return (name ? [`${value} · ${name}`, value] : [value]).flatMap((text) => [1, -1].map((side) => ({
-    key: `caption ${id}`, at, box: L.bounds([17 * side, -38], [(17 + widthOf(text)) * side, -16]), content: html('span', { class: side > 0 ? 'caption' : 'caption left' }, text),
-  })));
+  return (name ? [`${value} · ${name}`, value] : [value]).flatMap((text) => {
+    const width = widthOf(text);
+    const sides = { right: L.bounds([17, -38], [17 + width, -16]), left: L.bounds([-17 - width, -38], [-17, -16]), above: L.bounds([-width / 2, -70], [width / 2, -48]) };
+    return Object.entries(sides).map(([side, box]) => ({ key: `caption ${id}`, at, box, content: html('span', { class: `caption ${side}` }, text) }));
+  });
 }
 
 /** Where an alarm's pins stand: one where it is worst in the view, and one on each of its other lengths. @param {Alarm} alarm */
@@ -152,10 +154,9 @@ function kmMarks(map, kmInPixel) {
 /** The marks that are on the map. Each keeps its element, and with that the focus. @type {Map<string, L.Marker>} */
 const markers = new Map();
 
-/** @param {L.Map} map */
-export function drawPins(map) {
+/** @param {L.Map} map @param {number} kmInPixel */
+export function drawPins(map, kmInPixel) {
   const screen = L.bounds([0, 0], map.getSize());
-  const kmInPixel = map.distance(map.containerPointToLatLng([0, 0]), map.containerPointToLatLng([100, 0])) / 1e5;
   const [pins, captions] = alarmMarks(map);
   /** @type {L.Bounds[]} */
   const taken = [];

@@ -1,7 +1,7 @@
 // @ts-check
 // The view in parts, each of which leads to its own: the districts of the whole network, or equal lengths of any other wide view.
 import { byId, html, svg, update } from './dom.js';
-import { count, labels, number, signs } from './format.js';
+import { labels, number, signs } from './format.js';
 import { membersOf, runsOf, runsText } from './runs.js';
 import { situation, widespread } from './situation.js';
 import { names, showView, view } from './view.js';
@@ -66,7 +66,7 @@ function tile({ key, title, dangers, waiting, size, highest, high, dark, labelle
     svg('svg', { viewBox: `0 0 ${size || 1} 2`, preserveAspectRatio: 'none', 'aria-hidden': 'true' },
       bar(high, 'high', 0), labelled.toReversed().map(({ label, runs }) => bar(runs, label, 1))),
     html('span', { class: 'line' },
-      html('span', { class: 'gist' }, dangers ? `▲ ${count(dangers, 'danger')}` : dark ? '? not all seen' : highest !== null && `△ ${highest.toFixed(0)} kPa`),
+      html('span', { class: 'gist' }, dangers ? [`▲ ${number(dangers)}`, html('span', { class: trust.length > 1 && 'spoken' }, dangers > 1 ? ' dangers' : ' danger')] : dark ? '? not all seen' : highest !== null && `△ ${highest.toFixed(0)} kPa`),
       size === 0 ? '?' : trust.length ? trust : html('span', { class: 'quiet' }, '✓', html('span', { class: 'spoken' }, ' complete'))));
 }
 
