@@ -72,6 +72,9 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 	}
 	defer body.Close()
 
+	if f.client.fleet.Load().isAway(s, f.subregions) {
+		go f.awaitHome(ctx, func() { cancel(errAway) })
+	}
 	alone := len(f.client.fleet.Load().servers) == 1
 	patience := func() time.Duration {
 		if alone || time.Since(f.leftQuiet) < longestQuiet {
@@ -115,7 +118,7 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 		e, err := readEvent(lines)
 		if overdue.reading.Store(false); err != nil {
 			switch cause := context.Cause(ctx); {
-			case errors.Is(cause, errTooLarge):
+			case errors.Is(cause, errTooLarge), errors.Is(cause, errAway):
 				return cause
 			case errors.Is(cause, errQuiet):
 				f.leftQuiet = time.Now()

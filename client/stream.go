@@ -221,8 +221,13 @@ func (f *follower) run(ctx context.Context) {
 			if ctx.Err() != nil || !f.hand(ctx, arrival{err: fmt.Errorf("%s: %w", s.base, err)}) || final(err) {
 				return
 			}
+			if errors.Is(err, errAway) {
+				break
+			}
 			if overloaded(err) {
-				pause = overloadPause
+				if pause = overloadPause; f.client.fleet.Load().soleShard(f.subregions) == s.shard && s.shard != noShard {
+					kept = s // another shard would only pass the stream back to this one
+				}
 			}
 			switch {
 			case errors.Is(err, errSevered):

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/levee/api"
+)
+
+// homeOut has the first shard's two servers refuse connections for a minute. It notes the ports of the streams that open.
+type homeOut struct {
+	starving
+	mu     sync.Mutex
+	opened []string
+}
+
+func (h *homeOut) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Port() <= "3" && time.Since(h.began) < time.Minute {
+		return nil, errors.New("connection refused")
+	}
+	if r.URL.Path != "/readyz" {
+		h.mu.Lock()
+		h.opened = append(h.opened, r.URL.Port())
+		h.mu.Unlock()
+	}
+	return h.starving.RoundTrip(r)
+}
+
+func TestAStreamGoesBackToItsOwnShardOnceThatHasRoom(t *testing.T) {
+	for load, want := range map[string][]string{"": {"4", "2"}, api.LoadBusy: {"4"}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, err := New(Config{Servers: []string{"http://127.0.0.1:2", "http://127.0.0.1:3", "http://127.0.0.1:4", "http://127.0.0.1:5"}, ShardSize: 10, Replicas: 2})
+			if err != nil {
+				t.Fatal(err)
+			}
+			network := &homeOut{starving: starving{time.Now(), load}}
+			servers := &http.Client{Transport: network}
+			c.credentials.get().streams, c.credentials.get().calls = servers, servers
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+			defer cancel()
+			for _, err := range c.Events(ctx, api.StreamQuery{Query: api.Query{Subregions: []int{3}}}) {
+				if err != nil {
+					t.Errorf("after %v: %v", time.Since(network.began), err)
+				}
+			}
+			if synctest.Wait(); !slices.Equal(network.opened, want) {
+				t.Errorf("with its own shard's load at %q, it went to %v", load, network.opened)
+			}
+		})
+	}
+}
