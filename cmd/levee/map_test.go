@@ -3,10 +3,12 @@ package main
 import (
 	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.com/levee/api"
@@ -27,7 +29,15 @@ func TestAMapIsGivenAtTheStartAndRedrawnOnARunningNetwork(t *testing.T) {
 		return filepath.Join(files, name)
 	}
 	lines := write("dikes.geojson", "\ufeff"+dikes)
-	_, r := up(t, t.TempDir(), small, "--set", "layout.stretches=[{name: Quay, subregions: 0-1, line: "+lines+", km: 41.5, protects: Eastwick}]")
+	var toldOfTheWeir atomic.Bool
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var n api.Notice
+		if json.NewDecoder(r.Body).Decode(&n) == nil && n.Alarm.Location != nil && n.Alarm.Location.Lon == 6 && strings.Contains(n.Text, "protects Westwick") {
+			toldOfTheWeir.Store(true)
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	_, r := up(t, t.TempDir(), small, "--webhook", receiver.URL, "--set", "layout.stretches=[{name: Quay, subregions: 0-1, line: "+lines+", km: 41.5, protects: Eastwick}]")
 	r.awaitComplete()
 	placeIn := func(subregion int) api.Place {
 		latest, err := r.client.Latest(t.Context(), api.LatestQuery{Query: api.Query{Kind: "pressure", Subregions: []int{subregion}}, ByPlace: true})
@@ -79,6 +89,7 @@ func TestAMapIsGivenAtTheStartAndRedrawnOnARunningNetwork(t *testing.T) {
 		reply, err := r.client.Do(t.Context(), http.MethodGet, "/v1/alarms?format=geojson", nil)
 		return err == nil && json.Valid(reply.Body) && strings.Contains(string(reply.Body), `"place":"subregion 3 (Weir), protects Westwick, at 53.00045 N 6.00000 E"`)
 	})
+	eventually(t, "an event that says where the weir is", toldOfTheWeir.Load)
 	if said := listed(t, 0, "alarms", "--format", "geojson", "--dir", r.dir); !strings.Contains(said, `[[6.000000,53.000900],[6.000000,53.000000]]},"properties":{"record":"length"`) {
 		t.Error(said)
 	}
