@@ -14,7 +14,7 @@ const (
 	shareFor = time.Minute
 	// A leader is left out for spareFor after it has asked for that.
 	spareFor = time.Second
-	// A replica that is starved is left out for starvedFor. Finding out whether it still is costs a slow query.
+	// A replica that is starved is left out for starvedFor.
 	starvedFor = 10 * time.Second
 )
 
@@ -49,6 +49,7 @@ func (c *Client) balanced(subregions []int) []*server {
 	best, replicas := -1, c.fleet.Load().replicas
 	for n := range replicas {
 		i := (c.favourite + n) % replicas % len(servers)
+		c.checkIfStillStarved(servers[i], now)
 		if s := servers[i]; s.shard == servers[0].shard && s.recheckAt.Load() == 0 && now >= s.sparedUntil.Load() &&
 			(best < 0 || s.open.Load() < servers[best].open.Load()) {
 			best = i
@@ -59,4 +60,11 @@ func (c *Client) balanced(subregions []int) []*server {
 		servers = slices.Insert(slices.Delete(servers, best, best+1), 0, first)
 	}
 	return servers
+}
+
+// checkIfStillStarved asks a server that is left out for that reason before the time is up, so that no query has to find out.
+func (c *Client) checkIfStillStarved(s *server, now int64) {
+	if left := time.Duration(s.sparedUntil.Load() - now); spareFor < left && left < starvedFor*3/4 {
+		c.check(s)
+	}
 }

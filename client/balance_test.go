@@ -2,7 +2,9 @@ package client
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 )
@@ -32,6 +34,31 @@ func TestQueriesAreSharedOutOnceAReplicaIsBusy(t *testing.T) {
 		first := c.balanced(nil)
 		if open := begin(12); open != step.open || len(first) != len(all) || c.balanced(nil)[0] != first[0] {
 			t.Errorf("after %q: %v", step.says, open)
+		}
+	}
+}
+
+func TestAStarvedReplicaIsAskedInTheBackgroundWhetherItStillIs(t *testing.T) {
+	asked := make(chan string, 1)
+	starved := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(api.LoadHeader, api.LoadStarved)
+		asked <- r.URL.Path
+	}))
+	defer starved.Close()
+	c, err := New(Config{Servers: []string{starved.URL, starved.URL + "/twin"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	s := c.fleet.Load().servers[0]
+	c.noteLoad(s, http.Header{api.LoadHeader: {api.LoadStarved}})
+	until := s.sparedUntil.Add(-int64(starvedFor / 3))
+	if c.balanced(nil)[0] == s || <-asked != "/readyz" {
+		t.Fatal("a query is sent to it")
+	}
+	for began := time.Now(); s.sparedUntil.Load() == until; time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("it is not left out for longer")
 		}
 	}
 }

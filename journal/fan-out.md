@@ -76,6 +76,27 @@ That first round used to get 50 ms. On a busy machine it then often failed, and 
 At full size, a replica that was over a minute behind gave `unavailable` parts without rows that its twin had given, and with no mark. The simulator showed why, once it ran the real ranking: a log that is behind counted against a replica only after a start, a pause or a cut.
 It now also counts while the replica has lately needed twice the grace of a twin. Counting it always would be simpler. But when many links return at once both replicas are behind, and every query would then be asked twice just when there is least room for that.
 
+## A replica with a share of its CPU
+
+On real machines, one replica with a tenth to a half of each 100 ms made its whole shard's narrow queries take 220 ms, where other shards' took 50. Its stalls are far below the 300 ms at which a peer counts as late. So it kept the lead, and every query waited out two of them, at either replica.
+
+I could not go by its lag alone. A leader in a flood lags because it leads, and a second leader then [makes things worse](short-of-cpu.md). What tells the two apart is that a starved process's timers are late while its cores are idle.
+It hands the lead only to a twin whose own CPU has not been withheld for five minutes. So under a quota that leading uses up, the lead moves once and stays.
+
+This is `levee bench calm --subregions 24 --rate 100` on three cores of a busy machine, with the leader cut to a fifth of its time. The first two rows ran twice, in turn.
+
+| Query wait, ms | Typical | p99 |
+|---|--:|--:|
+| Before | 28; 38 | 247; 264 |
+| It hands over the lead, and says `starved`. Clients leave it out for 10 s | 2.4; 3.5 | 187; 242 |
+| … and ask its `/readyz` whether it still is, where they had sent a query to find out | 2.5 | 9.0 |
+| With the replica dead instead | 2.5 | 8.9 |
+
+## A second opinion
+
+The campaign found rounds of streams that took over 2 s. A replica with most of its nodes cut doubted its reply, and its twin at a poor site was given three of its own long round trips to do better.
+A second opinion now gets what the first replica's links explain. It gets the whole patience only if the first reply is of little use, and the twin is not cut off too. That can still make a round too old for a label, and the server then drops it. The simulator had to learn to.
+
 ## What went
 
 Batches, the pair's shortcut, the failure detector for calls between shards, the table of stragglers, Arrow between shards, `severed`, `outdone`, `trailing`, and the errands that twins sent by way of storage. Twins that are cut from each other, while one of them also lacks a shard, now only mark that answer. They used to give it 503 as well. That takes two faults.

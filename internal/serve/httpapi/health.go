@@ -43,7 +43,10 @@ func (s *Server) readiness(c *call) error {
 	if err := s.checkClockAfterSleep(c.Context()); err != nil {
 		return err
 	}
-	if s.spared.Load() || s.refusals.lately(time.Now()) {
+	switch {
+	case s.isStarved():
+		c.header().Set(api.LoadHeader, api.LoadStarved)
+	case s.spared.Load(), s.refusals.lately(time.Now()):
 		c.header().Set(api.LoadHeader, api.LoadBusy)
 	}
 	return c.text("text/plain", "ready\n")

@@ -35,7 +35,7 @@ func (s *Server) shareLoad(c *call) error {
 	switch {
 	case crowd && s.behindReplica():
 		return admit.ErrBehind
-	case !s.isGateway() && s.Node.Starved():
+	case s.isStarved():
 		c.header().Set(api.LoadHeader, api.LoadStarved)
 	case s.spared.Load():
 		if c.header().Set(api.LoadHeader, api.LoadLeading); crowd {
@@ -46,3 +46,5 @@ func (s *Server) shareLoad(c *call) error {
 	}
 	return nil
 }
+
+func (s *Server) isStarved() bool { return !s.isGateway() && s.Node.Starved() }
