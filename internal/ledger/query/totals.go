@@ -226,6 +226,9 @@ func Bordering(plan *roster.Plan, subregions []int) (near []int) {
 		return nil
 	}
 	for _, s := range subregions {
+		if !spansShards(plan, s, 2*plan.Reach) {
+			continue
+		}
 		first, _ := slices.BinarySearch(subregions, s-2*plan.Reach)
 		end, _ := slices.BinarySearch(subregions, s+2*plan.Reach+1)
 		if plan.ShardOf(subregions[first]) != plan.ShardOf(subregions[end-1]) {
