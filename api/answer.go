@@ -126,6 +126,8 @@ type Unlisted struct {
 	Parts []PartEntries
 	// Totals is what their sensors add to the Totals: the silent slots, less any others that were counted twice.
 	Totals Totals
+	// InSheets counts the gaps of the answer's GapSheets.
+	InSheets int
 	// Newest is the last time of any gap.
 	Newest Time
 }

@@ -178,7 +178,8 @@ func (x *joining) add(share query.ShardSplit, result *gateway.Result, reply *gat
 	if err := x.unpack(share, reply.Body); err != nil {
 		return fmt.Errorf("shard %d: %w", share.Shard, err)
 	}
-	if Entries(x.answer, x.rows) > x.limits.Answer {
+	// Gaps in sheets count too, since a stream's first answer lists them all.
+	if Entries(x.answer, x.rows)+x.answer.Unlisted.InSheets > x.limits.Answer {
 		return TooMany(x.limits.Answer)
 	}
 	return nil

@@ -150,7 +150,7 @@ func (p *packer) unlisted(u *api.Unlisted) {
 		p.counts(&n.Gaps, &n.Banded, &n.Recovered, &n.Pending)
 	})
 	t := &u.Totals
-	p.counts(&t.Expected, &t.Delivered, &t.WitnessedOnly, &t.Silent, &t.OutOfRange)
+	p.counts(&t.Expected, &t.Delivered, &t.WitnessedOnly, &t.Silent, &t.OutOfRange, &u.InSheets)
 	packStep(p, &u.Newest, 0)
 }
 

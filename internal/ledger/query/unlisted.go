@@ -28,6 +28,7 @@ func Abridge(plan *roster.Plan, q *Query, a *api.Answer) {
 		})
 	case q.Sheets && len(a.Gaps) >= fewestGapsForSheets*len(a.Subregions):
 		unlistOwnGaps(plan, q, a, func() {
+			a.Unlisted.InSheets = len(a.Gaps)
 			a.GapSheets = sheet.Abridge(sheet.OfGaps(api.Time(plan.Period.Milliseconds()), a.Gaps), q.HeldGaps)
 		})
 	}
@@ -119,6 +120,7 @@ func newestGap(a *api.Answer) api.Time {
 // appendUnlisted is Append for what two answers have not listed.
 func appendUnlisted(whole, more *api.Unlisted) {
 	whole.Parts, whole.Newest = append(whole.Parts, more.Parts...), max(whole.Newest, more.Newest)
+	whole.InSheets += more.InSheets
 	addTotals(&whole.Totals, more.Totals)
 }
 
