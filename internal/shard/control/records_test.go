@@ -82,6 +82,19 @@ func TestAnOrderIsConfirmedOnceItIsOnThisDiskAndEachHolderThatIsUp(t *testing.T)
 	}
 }
 
+func TestAnOrderThatNoHolderHasAnsweredForIsPushedOnceMore(t *testing.T) {
+	f := newRig(t).order(21, api.VerbRetire)
+	f.Synced(f.now(), f.ticket)
+	holders := f.pushedTo()
+	for turn, want := range [][]int{nil, nil, holders, nil} {
+		f.after(f.probes.patience())
+		f.office.Confirm()
+		if got := f.pushedTo(); !slices.Equal(got, want) {
+			t.Errorf("after %d deadlines it is pushed to %v, not to %v", turn+1, got, want)
+		}
+	}
+}
+
 func TestARetirementCountsOnlyOnceItIsOnThisDisk(t *testing.T) {
 	r := newRig(t)
 	first, second := r.order(21, api.VerbRetire), r.order(23, api.VerbRetire)

@@ -24,6 +24,8 @@ type pendingRecord struct {
 	replicas, keptBy []message.Addr
 	// enrols is set if the record is an enrolment, and retires if it is a retirement.
 	enrols, retires bool
+	// pushedAgain is set once it has been sent a second time.
+	pushedAgain bool
 	// confirmed is told whether a holder has it.
 	confirmed func(stored bool)
 	// order is the record's, if it has one.
@@ -86,6 +88,18 @@ func (o *Office) Confirm() {
 		}
 		return waited > abandonAfter
 	})
+	o.pushUnanswered(now, deadline)
+}
+
+// pushUnanswered sends a record once more if no holder has answered for it. A process pushes only to the nodes that
+// it leads, and a standby that has just woken leads none. They then come by the record in other ways, and may give no word.
+func (o *Office) pushUnanswered(now steady.Time, deadline time.Duration) {
+	for _, f := range o.unconfirmed {
+		if len(f.storedBy) == 0 && !f.pushedAgain && now.Sub(f.filed) > 2*deadline {
+			f.pushedAgain = true
+			o.host.SendRecords(f.sub, f.batch)
+		}
+	}
 }
 
 // Idle reports whether every action that the process has taken is on another disk too.
