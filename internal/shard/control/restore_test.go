@@ -80,7 +80,7 @@ func (b restoredBench) startInEra(who message.Addr, d *disk.Memory) {
 			own.Signer = signer
 		}
 		node, err = storage.Open(b.now, storage.Options{Plan: b.plan.Copy(), Index: who.Index, Keys: own, Public: b.public(), Revisions: book,
-			Incarnation: b.starts, Disk: d, Out: outlet{b.bench, who}, Air: func(_ roster.Time, receipts []report.Receipt) {
+			Incarnation: b.starts, Disk: d, Out: outlet{b.bench, who}, DialStandbys: func([]int) {}, Air: func(_ roster.Time, receipts []report.Receipt) {
 				for _, r := range receipts {
 					b.receipts[r.Report] = r
 				}
@@ -141,6 +141,26 @@ func TestHorizonsThatNameNoEraStillBindInANetworkThatAnEarlierReleaseRestored(t 
 	if copies := b.control(0).Nodes(b.now)[2].Copies; copies != 3 {
 		t.Errorf("there are %d copies", copies)
 	}
+}
+
+func TestAStandbyThatEmptiesItsStoreDoesNotTakeThatForTheBackup(t *testing.T) {
+	lost := running(t, func(c *roster.Config) { c.Standby = true })
+	q := lost.everything()
+	want := lost.askAt(0, q)
+	b := lost.beginEra(lost.plan, true)
+	b.restoreBut(message.Addr{}, lost.disks[center(0)])
+	standby, _ := b.plan.StandbyOf(0)
+	b.startInEra(center(standby), disk.NewMemory())
+
+	relieved := b.disks[center(standby)]
+	relieved.Write(disk.Change{Key: []byte("Relieved"), Value: []byte{1}})
+	relieved.FlushAll()
+	b.startInEra(center(standby), relieved)
+	if !b.control(standby).Asleep() {
+		t.Error("it is awake again")
+	}
+	b.run(30 * time.Second)
+	b.requireSame(want, b.askAt(0, q))
 }
 
 func TestNoNodeObeysAHorizonOfTheLostNetwork(t *testing.T) {

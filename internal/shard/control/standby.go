@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 	"example.com/levee/internal/shard/clock"
+	"example.com/levee/internal/shard/office"
 	"example.com/levee/internal/shard/standby"
 )
 
@@ -43,13 +44,13 @@ type duty struct {
 // relievedKey is in the store of a standby that has handed over all that it has.
 var relievedKey = []byte("Relieved")
 
-// emptyIfRelieved leaves such a store with only what it says of the process's revisions and plan.
+// emptyIfRelieved leaves such a store with only what it says of the process's revisions, plan and era.
 func emptyIfRelieved(d disk.Disk) {
 	if d.Get(relievedKey) == nil {
 		return
 	}
 	changes := []disk.Change{{Key: []byte("A"), End: []byte{0xff}}} // the store's own keys come before the letters
-	for _, key := range [][]byte{exchangedKey, savedKey, growthKey, readUnderKey} {
+	for _, key := range [][]byte{exchangedKey, savedKey, growthKey, readUnderKey, office.EraKey} {
 		if value := d.Get(key); value != nil {
 			changes = append(changes, disk.Change{Key: key, Value: value})
 		}

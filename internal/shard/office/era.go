@@ -18,13 +18,13 @@ type saved struct {
 	Records signedlog.Vector
 }
 
-// eraKey holds the last era in which the store has been opened.
-var eraKey = []byte("Era")
+// EraKey holds the last era in which the store has been opened. A claimed store without it is taken for a backup's.
+var EraKey = []byte("Era")
 
 // MarkNew must be called before a store is claimed. Only a store that begins in this era is not a backup's.
 func MarkNew(d disk.Disk, book *revision.Book) {
 	if book != nil && d.Get(disk.OwnerKey) == nil {
-		d.Write(disk.Change{Key: eraKey, Value: codec.Encode(book.State().MarkedEra)})
+		d.Write(disk.Change{Key: EraKey, Value: codec.Encode(book.State().MarkedEra)})
 	}
 }
 
@@ -33,7 +33,7 @@ func MarkNew(d disk.Disk, book *revision.Book) {
 // It also names the segments that it can do without, as unneeded gives them.
 func (o *Office) EnterEra(read func() error, unneeded func(*view.Subregion) []segment.ID) error {
 	era, opened := o.book.State().MarkedEra, revision.Era(0)
-	if blob := o.disk.Get(eraKey); blob != nil {
+	if blob := o.disk.Get(EraKey); blob != nil {
 		if err := codec.DecodeOwn(blob, &opened); err != nil {
 			return fmt.Errorf("the store's era is damaged; empty this directory to rebuild it from storage: %w", err)
 		}
@@ -54,6 +54,6 @@ func (o *Office) EnterEra(read func() error, unneeded func(*view.Subregion) []se
 			o.Record(sub, Record{Forgone: ids}, nil)
 		}
 	}
-	o.disk.Write(disk.Change{Key: eraKey, Value: codec.Encode(era)})
+	o.disk.Write(disk.Change{Key: EraKey, Value: codec.Encode(era)})
 	return nil
 }
