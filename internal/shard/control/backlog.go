@@ -13,6 +13,9 @@ import (
 // probes, and every node would seem to be down. So long fetches take turns.
 const (
 	maxTurns = 4
+	// wakingTurns is for a standby until it has caught up. On links that take a beat to reply, each turn brings under 1 MB a second,
+	// and ten minutes of a flooded shard are 500 MB.
+	wakingTurns = 24
 )
 
 type backlog struct {

@@ -69,6 +69,9 @@ func (n *Node) assembleComparison() error {
 	n.wipes = wipes{plan: n.Plan, disk: n.Disk, clock: &n.clock, layout: &n.layout, probes: &n.probes, peers: &n.peers, office: n.office, comparer: &n.comparer}
 	n.peers.comparer, n.intake.wipes, n.assessor.wipes = &n.comparer, &n.wipes, &n.wipes
 	n.follower.startup, n.follower.backlog.firstTurns = &n.startup, n.FirstFetches
+	if n.Plan.IsStandby(n.Index) {
+		n.follower.backlog.firstTurns = max(n.FirstFetches, wakingTurns)
+	}
 	n.comparer.loadMet(n.Origin)
 	return n.wipes.load()
 }
