@@ -31,6 +31,7 @@ func TestALeveeIsAddedToARunningNetworkAndNeedsNoOther(t *testing.T) {
 	requirePromisesKept(t, load, dir)
 
 	proof := filepath.Join(t.TempDir(), "proof.json")
-	levee(t, 0, "query", "pressure", "--subregions", "2,6", "--last", "5s", "--proof", proof, "--dir", dir)
+	// With a lag of 2 s, any one window may rightly have a gap.
+	r.untilDone("query", "pressure", "--subregions", "2,6", "--last", "5s", "--proof", proof, "--dir", dir)
 	levee(t, 0, "verify", proof, "--key", filepath.Join(dir, "authority.json"))
 }
