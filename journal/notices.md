@@ -67,3 +67,14 @@ So an ask goes at once if it is graver than the desk knows *that alarm* to be. T
 | The largest event when 3,200 subregions lose their storage | 119 KB | 4 KB |
 | Posts of one event | Two for each shard that it touched | 2 |
 
+`levee bench surge` gives each district a receiver that takes two posts a second. One run had 24 subregions in 4 shards and 3 districts, two thirds of them flooded, with a light load, for 12 minutes and with seed 8812.
+
+| | Target | That run |
+|---|--:|--:|
+| From a rule being met to its alarm, worst of 10 | 10 s | Under 1 s |
+| … to the post that calls for action, worst of 5 | 15 s | 2.0 s |
+| … to that of a warning | | 3.0 s |
+| Calls to one desk in ten minutes | 10 | 7 |
+
+The truth is searched by the second, and alarming readings overtake ordinary ones, so an alarm often comes before the truth meets its rule. That counts as no wait. A district there had two blocks, and not 13.
+Its 39 events took 69 posts.
