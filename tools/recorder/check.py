@@ -66,6 +66,7 @@ RULES = [
     alarms.windows,
     alarms.recent,
     alarms.acknowledgements,
+    alarms.cells,
     readiness.readiness,
     readiness.degraded,
     readiness.changes,

@@ -7,6 +7,7 @@ from typing import Any
 Json = dict[str, Any]
 INF = float("inf")
 TRUNK_WINDOW = 25000  # Of the streams from whose every id a drill resumes.
+GATEWAY = 100  # A record numbers servers as control processes are numbered, and gateways from here on.
 MARK = "OPERATORTEXT"  # In every comment, so that it can be looked for where it must not be.
 
 

@@ -21,24 +21,27 @@ from drills import DRILLS
 from recording.run import Run
 from summary import summarize
 
+PORTS = 40  # For each drill.
+GATEWAY_PORTS = 8  # On one machine, gateways listen below the first control process.
+
 
 def free_ports(first: int) -> int:
-    """Returns the start of 20 free loopback ports, at or after first."""
+    """Returns the start of a drill's free loopback ports, at or after first."""
     while True:
         try:
-            for port in range(first, first + 20):
+            for port in range(first, first + PORTS):
                 with socket.socket() as s:
                     s.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
                     s.bind(("127.0.0.1", port))
             return first
         except OSError:
-            first += 20
+            first += PORTS
 
 
 def record(name: str, folder: str, port: int, seed: int) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     drill = DRILLS[name]
-    run = Run(os.environ.get(drill.release, os.environ["LEVEE_BIN"]), folder, free_ports(port), seed)
+    run = Run(os.environ.get(drill.release, os.environ["LEVEE_BIN"]), folder, free_ports(port) + GATEWAY_PORTS, seed)
     try:
         for file, text in drill.files.items():
             run.write(file, text)
@@ -62,7 +65,7 @@ def main() -> int:
     flags.add_argument("names", nargs="*", metavar="DRILL", help="any of: " + ", ".join(DRILLS))
     flags.add_argument("--dir", help="keep the records here")
     flags.add_argument("--seed", type=int, default=1)
-    flags.add_argument("--port", type=int, default=21000, help="each drill takes 20 loopback ports from here on")
+    flags.add_argument("--port", type=int, default=21000, help="each drill takes 40 loopback ports from here on")
     flags.add_argument("--jobs", type=int, default=8, help="drills side by side; give each about a core")
     flags.add_argument("--record-only", action="store_true", help=argparse.SUPPRESS)
     args = flags.parse_args()
@@ -77,7 +80,7 @@ def main() -> int:
         flags.error("%s already has a record of one of these drills with this seed" % top)
     top.mkdir(parents=True, exist_ok=True)
     with concurrent.futures.ThreadPoolExecutor(args.jobs) as pool:
-        for job in [pool.submit(play, name, folders[name], args.port + 20 * i, args.seed) for i, name in enumerate(folders)]:
+        for job in [pool.submit(play, name, folders[name], args.port + PORTS * i, args.seed) for i, name in enumerate(folders)]:
             job.result()
     if not summarize(list(folders.values())):
         print("The records are in %s." % top)

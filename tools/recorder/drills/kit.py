@@ -1,14 +1,16 @@
 """What drills are made of."""
 
 import csv
+import json
 import os
 import pathlib
 import shutil
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from common import Json
+from recording.network import MACHINES
 from recording.run import Run
 
 Script = Callable[[Run], None]
@@ -17,7 +19,7 @@ Script = Callable[[Run], None]
 class Drill(NamedTuple):
     scenario: str
     script: Script
-    machines: bool  # Whether it runs on many.
+    machines: dict[str, str]  # The roles of each, if it runs on many.
     release: str  # The variable that names the program which it begins with.
     files: dict[str, str]  # They lie beside the scenario.
     history: Script | None  # What happens before the clients begin. It leaves the network stopped.
@@ -46,13 +48,20 @@ values:
 {more}"""
 
 
+def four_shards(*floods: tuple[str, int], layout: str = "") -> str:
+    """The least network that has standbys and gateways. Each flood has its subregions, and the second at which it begins."""
+    lines = "".join(f"    - {{subregions: {where}, at: {at}s, rise: 10s, share: 0.8}}\n" for where, at in floods)
+    return f"extends: calm\nlayout: {{subregions: 12, sensors: 40, length: 100{layout}}}\nmobility: {{roam: 80}}\ndeployment: {{shard_size: 3}}\nvalues:\n  floods:\n{lines}"
+
+
 def drill(
-    text: str, machines: bool = False, release: str = "LEVEE_BIN", files: dict[str, str] | None = None, history: Script | None = None
+    text: str, machines: bool = False, release: str = "LEVEE_BIN", files: dict[str, str] | None = None, history: Script | None = None, spare: bool = False
 ) -> Callable[[Script], Script]:
-    """Registers a script, with the scenario of its network, which runs on one machine or on many."""
+    """Registers a script, with the scenario of its network, which runs on one machine or on many. A `spare` one has the standbys and gateways."""
+    hosts = MACHINES | ({"spare": "standby,gateway"} if spare else {}) if machines else {}
 
     def register(function: Script) -> Script:
-        DRILLS[function.__name__.replace("_", "-")] = Drill(text, function, machines, release, files or {}, history)
+        DRILLS[function.__name__.replace("_", "-")] = Drill(text, function, hosts, release, files or {}, history)
         return function
 
     return register
@@ -129,6 +138,29 @@ def refuse_store(r: Run, lost: str, who: str) -> None:
 
 def open_alarms(r: Run, kind: str, subregion: int, replica: int = 0) -> list[Json]:
     return [a for a in r.read(replica, "/v1/alarms").get("alarms", []) if a["kind"] == kind and not a["closed"] and subregion in a["subregions"]]
+
+
+def dangers(r: Run, subregion: int, server: int) -> list[Json]:
+    """The open dangers of one subregion, which a server lists without a gateway."""
+    alarms = r.read(server, "/v1/alarms", subregions=subregion).get("alarms", [])
+    return [a for a in alarms if a["kind"] == "danger" and not a["closed"] and subregion in a["subregions"]]
+
+
+def posted(r: Run, alarm: Json) -> bool:
+    return any(n["event"] == "opened" and n["alarm"]["id"] in [alarm["id"], *alarm.get("includes", [])] for n in r.receiver.notices)
+
+
+def acknowledge(r: Run, alarm: Json, server: int, token: str | None = None) -> Json:
+    return r.post(f"/v1/alarms/{alarm['id']}/ack", server, token, shown={k: alarm[k] for k in ("raised", "affected", "asks") if k in alarm})
+
+
+def new_token(r: Run, server: int, name: str, **fields: object) -> str:
+    return str(json.loads(r.post("/v1/tokens/add", server, None, 3, name=name, **fields)["body"])["token"])
+
+
+def takers(r: Run, token: str, servers: Iterable[int]) -> list[int]:
+    """The servers that answer a query with this token."""
+    return [n for n in servers if r.call(n, "/v1/overview?kind=pressure&last=20s", token=token).get("status") == 200]
 
 
 def in_force(r: Run, **wanted: object) -> None:

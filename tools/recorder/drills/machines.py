@@ -21,9 +21,9 @@ def stores(r: Run) -> list[str]:
     return sorted(os.path.relpath(os.path.dirname(store), r.disk(name)) for name in list(r.running) for store in glob.glob(r.disk(name) + "/*/*/data"))
 
 
-def apply(r: Run, hosts: dict[str, str]) -> int:
+def apply(r: Run, hosts: dict[str, str], flags: str = "") -> int:
     """Takes the network to a list of machines by the runbook, and returns the last status. Status 3 asks for the command again."""
-    line, new = "hosts apply " + r.hosts_file(hosts), hosts.keys() - r.hosts.keys()
+    line, new = f"hosts apply {r.hosts_file(hosts)} {flags}", hosts.keys() - r.hosts.keys()
     status = r.levee(line, may_refuse=True)
     for name in new:
         r.switch_on(name)

@@ -6,7 +6,7 @@ import re
 import subprocess
 
 from common import now, stamp
-from drills.kit import drill, in_force, open_alarms, scenario, stays, strike, wipe_controls
+from drills.kit import acknowledge, dangers, drill, four_shards, in_force, open_alarms, scenario, stays, strike, wipe_controls
 from recording.run import Run
 
 
@@ -92,10 +92,10 @@ def upgrade_in_trouble(r: Run) -> None:
     r.finish(15)
 
 
-def install(r: Run, mark: bytes) -> None:
+def install(r: Run, mark: bytes, release: str = "LEVEE_BIN") -> None:
     """Puts a program in place for every machine. Its mark makes it another file."""
     fresh = pathlib.Path(r.folder, "levee.new")
-    fresh.write_bytes(pathlib.Path(os.environ["LEVEE_BIN"]).read_bytes() + mark)
+    fresh.write_bytes(pathlib.Path(os.environ.get(release, os.environ["LEVEE_BIN"])).read_bytes() + mark)
     fresh.chmod(0o700)
     r.binary = str(fresh.replace(fresh.with_suffix("")))
 
@@ -130,4 +130,38 @@ def upgrade_together(r: Run) -> None:
             for n in (1, 4):
                 r.caused("restart storage %d" % n, began)
         r.whole()
+    r.finish()
+
+
+def installed_earlier(r: Run) -> None:
+    r.down()
+    install(r, b"old", "LEVEE_OLD_BIN")
+
+
+@drill(four_shards(("2-7", 5), ("10-11", 100)), machines=True, release="LEVEE_OLD_BIN", history=installed_earlier)
+def upgrade_wide(r: Run) -> None:
+    """`levee upgrade` takes four shards in an acknowledged flood to this release, which adds standbys and gateways. Another flood begins meanwhile."""
+    r.acking = False
+    r.until(lambda: all(dangers(r, n, 0) for n in range(2, 8)), 90)
+    r.at(85)
+    before = r.read(0, "/v1/alarms")["alarms"]
+    for a in before:
+        acknowledge(r, a, 0)
+    install(r, b"new")
+    began = now()
+    r.levee("upgrade")
+    for who in ("storage 0-11", "control 0-7", "gateway 0-3", "radio 0", "sensors 0"):
+        r.caused("restart " + who, began)
+    r.expect("P523", "an upgrade brings standbys and gateways", len(r.standbys) == len(r.gateways) == 4, r.said)
+    r.whole(90)
+    for n in r.servers():
+        after = r.read(n, "/v1/alarms").get("alarms", [])
+        for a in (a for a in before if a["kind"] == "danger"):
+            kept = [x for x in after if a["id"] in [x["id"], *x.get("includes", [])]]
+            holds = kept and all(x["acknowledgements"] and not x["closed"] for x in kept)
+            r.expect("P530", "an alarm keeps its id and its acknowledgement, and stays open", holds, f"server {n}: {a['id']} is {kept}")
+    for a in r.read(min(r.gateways), "/v1/alarms")["alarms"]:
+        acknowledge(r, a, min(r.gateways))
+        listed = [x for x in r.read(0, "/v1/alarms")["alarms"] if x["id"] == a["id"]]
+        r.expect("P530", "an earlier alarm is acknowledged in all its shards", all(x["acknowledged"] or x["raised"] > a["raised"] for x in listed), listed)
     r.finish()

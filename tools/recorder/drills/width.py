@@ -1,4 +1,4 @@
-"""Drills on a network that is wide enough to have hubs: four shards of three subregions."""
+"""Drills on a network that is wide enough to have standbys and gateways: four shards of three subregions."""
 
 import json
 import pathlib
@@ -53,8 +53,8 @@ def slow_shard(r: Run) -> None:
 
 
 @drill(WIDE)
-def hubs(r: Run) -> None:
-    """A hub fails in each way, with a storage node. Then both hubs hang together with two more shards, of which the last must tell."""
+def far_deaths(r: Run) -> None:
+    """A replica fails in each way, with a storage node. Then two shards hang together, and then three, of which the last must tell."""
     r.at(45)
     for what in ("pause", "kill", "cut", "skew-clock --offset 100s", "wipe"):
         for n in (2, 6):

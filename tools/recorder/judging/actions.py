@@ -29,7 +29,7 @@ def actions(rec: Record) -> None:
                 or "/tokens/" in e["path"]
                 or not any(
                     f.what == "cut" and f.flags.get("--from", "all") == "all" and f.began < e["s"] and e["r"] < f.ending
-                    for f in rec.faults.get("control %d" % e["c"], ())
+                    for f in rec.faults.get(rec.server(e["c"]), ())
                 ),
                 rec.at(e),
             )
@@ -81,7 +81,7 @@ def partial_lists(rec: Record) -> None:
 
 def missed_while_away(rec: Record, change: Json, e: Json) -> bool:
     """Whether a process has since lost its disk, or did not run during a change which every storage node could then get."""
-    who = "control %d" % e["c"]
+    who = rec.server(e["c"])
     if any(f.what == "wipe" and change["r"] < f.given and f.ending < e["s"] for f in rec.faults.get(who, ())):
         return True
     return rec.stopped(who, change["s"], change["r"]) and not rec.any_touched("storage", change["s"] - 5000, change["r"] + 5000)
@@ -124,10 +124,10 @@ def tokens(rec: Record) -> None:
             rec.must(
                 "P62",
                 "a confirmed token is not called wrong",
-                status != 401 or not told(added[name], e) or rec.touched("control %d" % e["c"], added[name]["s"], e["r"], ("cut",)),
+                status != 401 or not told(added[name], e) or rec.touched(rec.server(e["c"]), added[name]["s"], e["r"], ("cut",)),
                 lambda: "%s: %s, added %d ms before: %s" % (rec.at(e), name, e["s"] - added[name]["r"], e["body"][:200].strip()),
             )
-            if rec.touched("control %d" % e["c"], e["s"] - 15000, e["r"], ("restart", "cut")):
+            if rec.touched(rec.server(e["c"]), e["s"] - 15000, e["r"], ("restart", "cut")):
                 if set(json.loads(added[name]["body"]).get("unreached_controls") or ()) <= {e["c"]}:  # So every other process knows the token.
                     text = lambda: "%s: %s, added %d ms before" % (rec.at(e), name, e["s"] - added[name]["r"])
                     rec.must("P116", "a process that is new or cut off calls no good token wrong", status != 401, text)

@@ -3,8 +3,8 @@
 import collections
 import json
 
-from common import Json, duration
-from judging.record import LAG, STOPS, Record
+from common import INF, Json, duration
+from judging.record import CONTROLS, LAG, STOPS, Record
 from judging.truth import ms
 
 
@@ -145,7 +145,7 @@ def processes(rec: Record) -> None:
                         continue
                     if kind:
                         fresh = (
-                            sum(rec.touched("control %d" % m, sent - 25000, e["r"]) for m in range(16)) > 1
+                            sum(rec.touched("control %d" % m, sent - 25000, e["r"]) for m in range(CONTROLS)) > 1
                             or rec.changing(sent - 10000, e["r"])
                             or 2 * sum(rec.touched("storage %d" % m, sent - 25000, e["r"]) for m in subregions) > len(subregions)
                         )
@@ -215,7 +215,8 @@ def windows(rec: Record) -> None:
         if "?" not in e["path"]:
             opened[e["c"]] = (e["s"], [a["id"] for a in body["alarms"] if not a["closed"]])
         elif (
-            e["c"] in opened
+            e["path"].endswith("?last=1m")
+            and e["c"] in opened
             and e["r"] - opened[e["c"]][0] < 2000
             and not body.get("unreachable")
             and not rec.any_touched("control", e["s"] - 3000, e["r"], STOPS)
@@ -232,14 +233,19 @@ def windows(rec: Record) -> None:
 def recent(rec: Record) -> None:
     """A list of the last minute has the closed alarms and the actions of that minute, if the same process has just listed them."""
     listed: dict[tuple[int, str], tuple[int, dict[str, int]]] = {}
+    confirmed = {p["sent"]["request_id"]: p["r"] for p in rec.of("post") if p.get("status") == 200}
     for e in rec.of("get"):
         route, _, window = e["path"].partition("?")
-        if route not in ("/v1/alarms", "/v1/actions") or e.get("status") != 200 or (body := json.loads(e["body"])).get("unreachable"):
+        if route not in ("/v1/alarms", "/v1/actions") or window not in ("", "last=1m"):
+            continue
+        if e.get("status") != 200 or (body := json.loads(e["body"])).get("unreachable"):
             continue
         names = {name for a in body.get("alarms", []) for name in [a["id"], *a.get("includes", [])]} | {x.get("request_id") for x in body.get("actions", [])}
         if not window:
             dates = {a["id"]: ms(a["closed"]) for a in body.get("alarms", []) if a["closed"]}
-            listed[e["c"], route] = e["s"], dates | {x["request_id"]: ms(x["at"]) for x in body.get("actions", []) if x["what"] == "note" and "request_id" in x}
+            notes = {x["request_id"]: ms(x["at"]) for x in body.get("actions", []) if x["what"] == "note" and "request_id" in x}
+            # A gateway may get each list from another replica, which need not have a note until that is confirmed.
+            listed[e["c"], route] = e["s"], dates | {name: at for name, at in notes.items() if not rec.gateways or confirmed.get(name, INF) < e["r"]}
         elif (before := listed.get((e["c"], route))) and e["r"] - before[0] < 2000 and not rec.any_touched("control", e["s"] - 3000, e["r"], STOPS):
             lacking = [name for name, at in before[1].items() if e["r"] - 45000 < at < e["s"] and name not in names]
             rec.must("P27", "the last minute's list has what happened in it", not lacking, lambda: "%s lacks %s" % (rec.at(e), lacking))
@@ -260,3 +266,21 @@ def acknowledgements(rec: Record) -> None:
                         set(a["subregions"]) <= seen,
                         lambda: "%s: %s is acknowledged in %s, but %s were shown" % (rec.at(e), a["id"], a["subregions"], sorted(seen)),
                     )
+
+
+def cells(rec: Record) -> None:
+    """A danger counts as acknowledged only if somebody was shown each of its cells at that level and step, or a graver one."""
+    replies = [e for e in rec.of("get") if e["path"].partition("?")[0] == "/v1/alarms" and e.get("status") == 200]
+    runs_by_asks: dict[str, list[Json]] = collections.defaultdict(list)
+    for a in (a for e in replies for a in json.loads(e["body"])["alarms"] if "asks" in a):
+        runs_by_asks[a["asks"]] += [run for run in a.get("cells", ()) if run not in runs_by_asks[a["asks"]]]
+    asks_of = {p["sent"]["request_id"]: p["sent"].get("shown", {}).get("asks", "") for p in rec.of("post")}
+    rank = lambda run: (run.get("level") == "action", run["step"])
+    for e, body in rec.lists("/v1/alarms"):
+        for a in (a for a in body["alarms"] if a["kind"] == "danger" and a["acknowledged"] and not a["closed"]):
+            shown = [runs_by_asks[asks_of.get(ack.get("request_id"), "")] for ack in a["acknowledgements"]]
+            for run in a.get("cells", ()) if all(shown) else ():
+                as_grave = [x["km"] for runs in shown for x in runs if rank(x) >= rank(run)]
+                ends = run["km"]["from"] + 0.01, run["km"]["to"] - 0.01
+                holds = all(any(km["from"] <= end <= km["to"] for km in as_grave) for end in ends)
+                rec.must("P54", "an acknowledgement covers only the cells that were shown", holds, lambda: "%s: %s has %s" % (rec.at(e), a["id"], run))

@@ -327,7 +327,7 @@ def kept_while_unavailable(rec: Record, e: Json, q: Query, n: int, taken: list[A
     if rec.sharded or e.get("status") != 200 or not rec.surely_out(n, e["s"], e["r"]) or rec.retention_at(e["r"]) < INF:
         return
     calm = max(
-        [f.ended + 30000 for f in rec.faults.get("control %d" % e["c"], ()) if f.given <= e["r"]] + [r + 30000 for s, r in rec.changes if s <= e["r"]],
+        [f.ended + 30000 for f in rec.faults.get(rec.server(e["c"]), ()) if f.given <= e["r"]] + [r + 30000 for s, r in rec.changes if s <= e["r"]],
         default=0,
     )
     lacking = [

@@ -51,12 +51,12 @@ def commands(rec: Record) -> None:
 
 
 def report(rec: Record) -> None:
-    """The report names the middle of each time of 10 s or more in which a shard had no replica. It gives times of day, to the second."""
+    """The report names the middle of each time of 10 s or more in which a shard had no replica and no standby. It gives times of day, to the second."""
     of_day = lambda text: sum(int(part) * size for part, size in zip(text.split(":"), (3600000, 60000, 1000)))
     for e in rec.of("report") if not rec.changes else ():
         named = [(re.findall(r"\d+", place)[:1], of_day(a), of_day(b)) for place, a, b in UNWATCHED.findall(e.get("body", ""))]
         for n in range(0, rec.first_subregions, rec.shard_size):
-            for began, ended in rec.outages(rec.replicas(n), (*STOPS, "pause")):
+            for began, ended in rec.outages([*rec.replicas(n), *filter(None, [rec.standby(n)])], (*STOPS, "pause")):
                 if began + 10000 <= ended < e["s"]:
                     holds = any(first == [str(n)] and ((began + ended) / 2 - a) % DAY <= (b - a) % DAY for first, a, b in named)
                     rec.must("P128", "the report names a time with no replica", holds, "subregion %d, %s to %s" % (n, rec.clock(began), rec.clock(ended)))

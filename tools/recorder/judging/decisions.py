@@ -21,7 +21,7 @@ def kept(rec: Record) -> None:
         action = {k: v for k, v in e["action"].items() if k != "pending"}
         post = confirmed.get(action["request_id"])
         lost = any(said["s"] < e["r"] for said in rec.said["every-control-disk-lost"])
-        sound = not rec.touched("control %d" % e["c"], e["s"] - 30000, e["r"] + 500) and not rec.changing(e["s"], e["r"])
+        sound = not rec.touched(rec.server(e["c"]), e["s"] - 30000, e["r"] + 500) and not rec.changing(e["s"], e["r"])
         file = json.loads(e["body"]) if e.get("status") == 200 else None
         if post and not rec.forgotten(post["r"], e["s"]) and (sound or e.get("status") == 404 or file and "levee-degraded" not in e["head"]):
             there = file and (lost or file["kept"]["state"] != "summary")

@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterator
 
 from common import Json
-from judging.record import Record
+from judging.record import CONTROLS, Record
 from judging.truth import ms
 
 PATIENCE = 10000  # As for P17.
@@ -37,11 +37,11 @@ def failures(rec: Record) -> None:
     for e, p in parts(rec):
         n, sent, got = p["subregion"], e["s"], e["r"]
         lately = lambda who: [f for f in rec.faults.get(who, ()) if f.given <= got and f.ended >= sent - 30000]
-        own, theirs = lately("control %d" % e["c"]), [lately("control %d" % c) for c in rec.replicas(n)]
+        own, theirs = lately(rec.server(e["c"])), [lately("control %d" % c) for c in rec.replicas(n)]
         nodes = [f for m in range(n - 2, n + 3) for f in lately("storage %d" % m)]
         cut = own and all(f.what == "cut" and f.flags.get("--from") == "backhaul" for f in own)
         answered("P18", "a replica that is cut from storage answers through the other", cut and not nodes and not all(theirs), e, p, PATIENCE)
-        if n in (dead := dead_shards(rec, sent, got)):
+        if n in (dead := dead_shards(rec, sent, got)) and not standby_may_serve(rec, n, sent, got):
             rec.must("P19", "a shard with no replica is unavailable", p["label"] == "unavailable", lambda: "%s: %s" % (rec.at(e), p))
         answered("P19", "other shards are answered", dead and not own and not nodes and not any(theirs), e, p, PATIENCE)
         skewed = lately("storage %d" % n) and all(f.what == "skew-clock" for f in nodes)
@@ -55,7 +55,7 @@ def failures(rec: Record) -> None:
 
 def poor_site(rec: Record, after: int, until: int) -> list[int]:
     """The control processes of a site that was degraded or starved throughout, if no other has had a fault of late."""
-    struck = [c for c in range(16) if rec.touched("control %d" % c, after - 30000, until)]
+    struck = [c for c in range(CONTROLS) if rec.touched("control %d" % c, after - 30000, until)]
     poor = lambda c: all(
         f.what in ("degrade", "slow") and f.began <= after and until < f.ending
         for f in rec.faults["control %d" % c]
@@ -86,6 +86,13 @@ def dead_shards(rec: Record, sent: int, got: int) -> set[int]:
     """The subregions whose replicas were all stopped throughout a request."""
     stopped = lambda c: rec.stopped("control %d" % c, sent, got)
     return {n for n in range(rec.first_subregions) if all(map(stopped, rec.replicas(n)))} if rec.sharded and not rec.changes else set()
+
+
+def standby_may_serve(rec: Record, subregion: int, sent: int, got: int) -> bool:
+    """A standby wakes about 10 s after its replicas were lost, so not in the first 3."""
+    standby = rec.standby(subregion)
+    lost_earlier = all(rec.touched("control %d" % c, sent - 60000, got - 3000) for c in rec.replicas(subregion))
+    return standby is not None and lost_earlier and not rec.stopped("control %d" % standby, sent, got)
 
 
 def doubts(rec: Record) -> None:

@@ -8,7 +8,7 @@ from common import INF, Json
 from judging.answer import answer, summary
 from judging.arrow import from_arrow
 from judging.query import Query, from_csv
-from judging.record import LOST_TIME, Record
+from judging.record import CONTROLS, LOST_TIME, Record
 from judging.truth import ms, within
 
 
@@ -66,7 +66,7 @@ def charged_more_widely(rec: Record, e: Json, gap: Json) -> bool:
     if not true or true[2] == gap["subregion"]:
         return False
     # It cannot read the log of the place where the reading was taken, or has yet to, over a narrow link.
-    refilling = rec.said["slow-refill"] and rec.touched("control %d" % e["c"], e["s"] - 60000, e["r"], ("wipe",))
+    refilling = rec.said["slow-refill"] and rec.touched(rec.server(e["c"]), e["s"] - 60000, e["r"], ("wipe",))
     return rec.touched("storage %d" % true[2], e["s"] - 60000, e["r"]) or bool(refilling) and not vouches_for(e, true[2])
 
 
@@ -125,6 +125,17 @@ def unanswered(rec: Record, e: Json) -> None:
     rec.must("P84", "a fair query is no server error", e.get("status") not in (500, 502), lambda: "%s: %s" % (rec.at(e), e["body"][:200]))
     if "has not been checked" in e.get("body", "") and rec.any_touched("storage", e["s"] - 5000, e["r"]):
         return  # It has started in an outage, and openapi.yaml (ClockStatus) says that it then answers no queries.
+    if "no gateway can take" in e.get("body", "") and all(rec.touched(who, e["s"] - 3000, e["r"]) for who in rec.gateways):
+        shards = {n // rec.shard_size for n in Query(e["path"]).subregions or range(rec.first_subregions)}
+        rec.must(
+            "P620",
+            "with no gateway, a query of a server's own shard is answered",
+            len(shards) > 1 or e["c"] not in rec.replicas(min(shards) * rec.shard_size),
+            rec.at(e),
+        )
+        return
+    if rec.has_nobody_to_ask(e):
+        return
     if "urn:levee:overload" in e.get("body", "") and leans_on_starved_shard(rec, e):
         return
     if (
@@ -132,7 +143,7 @@ def unanswered(rec: Record, e: Json) -> None:
         and e["s"] > rec.start + 30000
         and not rec.changing(e["s"], e["r"])
         and "/proof" not in e["path"]
-        and not rec.touched("control %d" % e["c"], e["s"] - 30000, e["r"] + 500)
+        and not rec.touched(rec.server(e["c"]), e["s"] - 30000, e["r"] + 500)
     ):
         rec.must("P18", "a sound replica answers", False, "%s: %s %s" % (rec.at(e), e.get("status") or e.get("error"), e.get("body", "")[:250].strip()))
 
@@ -153,13 +164,14 @@ def availability(rec: Record) -> None:
                 "storage %d" % n not in rec.truth.captured
                 and ms(a["from"]) > e["r"] - rec.retention + 5000
                 and "expired" not in p.get("reason", "")
+                and not (LOST_TIME in p.get("reason", "") and rec.in_lost_time(a))
                 and not rec.any_touched(("radio", "sensors"), sent - 30000, e["r"])
                 and n < rec.first_subregions
                 and n not in near
                 and len(near) < 2
                 and not rec.changing(sent - 15000, e["r"])
-                and sum(rec.touched("control %d" % c, sent - 30000, e["r"]) for c in range(16)) < 2
-                and not rec.touched("control %d" % e["c"], sent - 30000, e["r"])
+                and sum(rec.touched("control %d" % c, sent - 30000, e["r"]) for c in range(CONTROLS)) < 2
+                and not rec.touched(rec.server(e["c"]), sent - 30000, e["r"])
             )
             if p["label"] != "unavailable" or not sound:
                 since.pop(key, None)

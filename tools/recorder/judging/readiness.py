@@ -4,7 +4,7 @@ import bisect
 import json
 
 from common import Json
-from judging.record import Record
+from judging.record import CONTROLS, Record
 
 
 def confined(rec: Record, e: Json) -> bool:
@@ -22,7 +22,7 @@ def stands_back(rec: Record, e: Json) -> bool:
 
 def readiness(rec: Record) -> None:
     """A process that refuses every query for seconds on both sides of a 200 from /readyz was not fit. One that has long had no fault near it is."""
-    for c in range(16):
+    for c in sorted({e["c"] for e in rec.of("get")}):
         mine = [e for e in rec.of("get") if e["c"] == c]
         asked = sorted((e["s"], e.get("status") == 503) for e in mine if e["path"].startswith("/v1/readings") and e.get("status") != 400)
         for e in mine:
@@ -34,8 +34,9 @@ def readiness(rec: Record) -> None:
             elif (
                 e["s"] > rec.start + 30000
                 and not stands_back(rec, e)
+                and not rec.has_nobody_to_ask(e)
                 and not rec.changing(e["s"] - 15000, e["r"])
-                and not rec.any_touched(("control %d" % c, "storage"), e["s"] - 30000, e["r"] + 500)
+                and not rec.any_touched((rec.server(c), "storage"), e["s"] - 30000, e["r"] + 500)
             ):
                 rec.must("P41", "a sound process is ready", False, "%s: %s" % (rec.at(e), e.get("body") or e.get("error")))
 
@@ -43,8 +44,8 @@ def readiness(rec: Record) -> None:
 def degraded(rec: Record) -> None:
     """A status that has no mark calls no node down that has long been well."""
     for e, status in rec.lists("/v1/status"):
-        cut = any(f.what == "cut" and f.began + 5000 < e["s"] and e["r"] < f.ending for f in rec.faults.get("control %d" % e["c"], ()))
-        others = any(rec.touched("control %d" % c, e["s"] - 30000, e["r"]) for c in range(16) if c != e["c"])
+        cut = any(f.what == "cut" and f.began + 5000 < e["s"] and e["r"] < f.ending for f in rec.faults.get(rec.server(e["c"]), ()))
+        others = any(rec.touched("control %d" % c, e["s"] - 30000, e["r"]) for c in range(CONTROLS) if c != e["c"])
         if cut and not others and not rec.changing(e["s"] - 15000, e["r"]):
             down = [x["subregion"] for x in status["nodes"] if x["state"] == "down" and not rec.touched("storage %d" % x["subregion"], e["s"] - 30000, e["r"])]
             rec.must("P89", "a cut-off replica marks its status", not down, "%s calls storage %s down" % (rec.at(e), down))

@@ -10,11 +10,12 @@ import urllib.parse
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
-from common import INF, Json, span
+from common import GATEWAY, INF, Json, span
 from judging.truth import Slot, Truth, ms, within
 
 RANK = {"complete": 0, "gaps-explained": 1, "suspect": 2, "unavailable": 3}
 LAG = 18000
+CONTROLS = 24  # No drill has more, with its standbys.
 LOST_TIME = "between a backup and its restore"  # In a part's reason.
 ROUND_TRIP = {"storm-cellular": 210, "cellular": 100, "satellite": 600}
 STOPS = ("kill", "wipe", "rollback", "corrupt", "power-loss")
@@ -48,6 +49,8 @@ class Record:
         self.trip = next((v for k, v in ROUND_TRIP.items() if "backhaul: " + k in scenario), 0)
         status = next(json.loads(e["body"]) for e in entries if e["t"] == "get" and e["path"] == "/v1/status" and e.get("status") == 200)
         self.start, self.period, self.first_subregions = ms(status["start"]), int(status["period_seconds"] * 1000), status["subregions"]
+        self.standbys = [x["control"] for x in status["controls"] if x.get("standby")]
+        self.gateways = [self.server(c) for c in sorted({e["c"] for e in self.of("get")}) if c >= GATEWAY]
         self.untaken = truth.untaken(self.period)
         self.sharded = "shard_size" in scenario
         self.shard_size = int(m[1]) if (m := re.search(r"shard_size: (\d+)", scenario)) else 200
@@ -99,8 +102,12 @@ class Record:
             self.breaches[promise, rule].append(text() if callable(text) else text)
         return bool(holds)
 
+    def server(self, c: int) -> str:
+        """A server's name, as `levee fault` has it."""
+        return "gateway %d" % (c - GATEWAY) if c >= GATEWAY else "control %d" % c
+
     def at(self, e: Json) -> str:
-        return "control %s at %s, %s" % (e.get("c"), self.clock(e["s"]), urllib.parse.unquote(e.get("path", "")))
+        return "%s at %s, %s" % (self.server(e["c"]) if "c" in e else "a command", self.clock(e["s"]), urllib.parse.unquote(e.get("path", "")))
 
     def lists(self, path: str) -> Iterator[tuple[Json, Json]]:
         """The replies that claim to be whole."""
@@ -122,6 +129,15 @@ class Record:
         """The control processes that a subregion's shard began with."""
         first = subregion // self.shard_size * self.shard_replicas
         return range(first, first + self.shard_replicas)
+
+    def standby(self, subregion: int) -> int | None:
+        """The control process that a subregion's shard began with as its standby."""
+        return self.standbys[subregion // self.shard_size] if self.standbys else None
+
+    def has_nobody_to_ask(self, e: Json) -> bool:
+        """Whether a gateway says that it reaches no ready control process, while every replica is out."""
+        replicas = {c for n in range(self.first_subregions) for c in self.replicas(n)}
+        return "reaches no control process" in e.get("body", "") and all(self.touched("control %d" % c, e["s"] - 3000, e["r"]) for c in replicas)
 
     def practising(self, t: float) -> bool:
         """Whether commands are being given to a copy, which excuses nothing in the real network."""
@@ -185,7 +201,7 @@ class Record:
                 standing[who].remove(f)
                 self.faults[who].append(Fault(*f, e["s"], e["r"]))
 
-        everyone = ["storage %d" % n for n in range(32)] + ["control %d" % n for n in range(16)]
+        everyone = ["storage %d" % n for n in range(32)] + ["control %d" % n for n in range(CONTROLS)] + self.gateways
         for e in self.entries:
             if e["t"] == "down":
                 for who in everyone:
@@ -206,6 +222,7 @@ class Record:
                 whom = everyone if role == "cluster" else ["%s %d" % (role, n) for n in span(words[3])]
                 if role == "site":
                     whom = sorted({"control %d" % self.replicas(n)[int(words[3])] for n in range(self.first_subregions)})
+                    whom += self.gateways[int(words[3]) :: self.shard_replicas]
                 self.counts["faults"] += (what not in ("heal", "resume", "restart")) * (1 if role == "cluster" else len(whom))
                 for who in whom:
                     if what == "heal":

@@ -7,7 +7,7 @@ import hmac
 import json
 
 from common import INF, MARK, Json
-from judging.record import Record
+from judging.record import CONTROLS, Record
 from judging.truth import ms
 
 
@@ -65,7 +65,7 @@ def webhook(rec: Record) -> None:
     names = {name for a in rec.final or () for name in [a["id"]] + a.get("includes", [])}
     for name, notices in told.items() if rec.final else ():
         opened = ms(notices[0]["alarm"]["opened"])
-        apart = {"control %d" % c for c in range(16) if rec.isolated(c, opened, opened + 10000)}
+        apart = {"control %d" % c for c in range(CONTROLS) if rec.isolated(c, opened, opened + 10000)}
         about_others = notices[0]["alarm"]["kind"] == "control-down" and apart.isdisjoint(notices[0]["alarm"]["processes"])
         if rec.restored < INF and apart and (name.startswith("isolation") or about_others):
             continue  # It was only on the disk of a process that reached no other, and is dated from the last contact.

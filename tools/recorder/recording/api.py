@@ -24,7 +24,7 @@ class Api(Network):
         self.named: list[tuple[str, str]] = []  # The names and secrets of tokens.
 
     def connect(self, replica: int, timeout: float) -> http.client.HTTPConnection:
-        url = urllib.parse.urlsplit(self.ports.get(replica, "http://127.0.0.1:%d" % (self.port + replica)))
+        url = urllib.parse.urlsplit((self.ports | self.standbys | self.gateways).get(replica, "http://127.0.0.1:%d" % (self.port + replica)))
         if url.scheme == "https":
             return http.client.HTTPSConnection(url.netloc, timeout=timeout, context=ssl.create_default_context(cadata=self.ca))
         return http.client.HTTPConnection(url.netloc, timeout=timeout)
@@ -67,7 +67,7 @@ class Api(Network):
     def post(self, path: str, replica: int | None = None, token: str | None = None, tries: int = 3, **body: Any) -> Json:
         """Gives an action, and repeats it at other replicas until one confirms it."""
         body = dict(body, request_id=self.unique("r"), comment=MARK + " <script>=1+1</script>")
-        order = [replica] if replica is not None else self.rng.sample(list(self.ports), len(self.ports))
+        order = [replica] if replica is not None else self.rng.sample(servers := self.servers(), len(servers))
         for i in range(tries):
             entry = self.call(order[i % len(order)], path, body, token, timeout=6)
             self.put("post", **entry)

@@ -21,7 +21,7 @@ def follow_replicas(r: Api) -> None:
     served: set[int] = set()
     while not r.over.wait(0.3):
         r.read_cluster()
-        for n in set(r.ports) - served:
+        for n in set(r.servers()) - served:
             served.add(n)
             r.spawn(asker, r, n, 1)
             r.spawn(asker, r, n, 2)
@@ -34,8 +34,8 @@ def follow_replicas(r: Api) -> None:
 
 def asker(r: Api, n: int, which: int) -> None:
     rng = random.Random("%d/%d/%d" % (r.seed, n, which))
-    while not r.over.wait(rng.uniform(0.02, 0.4) * max(1, len(r.ports) / 2)):
-        if n not in r.ports:
+    while not r.over.wait(rng.uniform(0.02, 0.4) * max(1, len(r.servers()) / 2)):
+        if n not in r.servers():
             continue
         shape, age = rng.random(), now() - r.began
         if which == 1 and rng.random() < 0.04 and age > 25000:
@@ -68,9 +68,9 @@ def asker(r: Api, n: int, which: int) -> None:
 
 def lister(r: Api, n: int) -> None:
     turn = 0
-    while not r.over.wait(0.5):
+    while not r.over.wait(max(0.5, len(r.gateways) / 4)):
         turn += 1
-        if n not in r.ports or not r.listing:
+        if n not in r.servers() or not r.listing:
             continue
         r.get(n, "/v1/alarms")
         r.get(n, "/v1/actions")
@@ -93,7 +93,7 @@ def last_arrival(sock: socket.socket) -> int:
 def streamer(r: Api, n: int, query: Json, token: str | None = None, name: str | None = None) -> None:
     path = "/v1/readings/stream?" + urllib.parse.urlencode(query)
     while not r.over.wait(0.3):
-        if n not in r.ports:
+        if n not in r.servers():
             continue
         stream = r.unique("s")
         connection = r.connect(n, timeout=30)
@@ -133,15 +133,14 @@ def operator(r: Api) -> None:
             place: Json = {"subregions": str(rng.randrange(r.subregions))} if rng.random() < 0.7 else {}
             r.post("/v1/notes", **place)
         elif shape < 0.75 and r.acking:
-            reply = r.call(rng.choice(list(r.ports)), "/v1/alarms")
-            alarms = json.loads(reply["body"])["alarms"] if reply.get("status") == 200 else []
+            alarms = r.read(rng.choice(r.servers()), "/v1/alarms").get("alarms", [])
             for a in [a for a in alarms if not a["acknowledged"] and not a["closed"]][:2]:
                 r.post("/v1/alarms/%s/ack" % a["id"], shown={k: a[k] for k in ("raised", "affected", "asks") if k in a})
         elif shape < 0.87:
             name, secret = r.add_token()
             if name:
                 live.append(name)
-                r.spawn(streamer, r, rng.choice(list(r.ports)), dict(kind="pressure", above="120", last="20s", subregions="1"), secret, name)
+                r.spawn(streamer, r, rng.choice(r.servers()), dict(kind="pressure", above="120", last="20s", subregions="1"), secret, name)
         elif live:
             r.post("/v1/tokens/%s/revoke" % live.pop(0))
 
@@ -154,7 +153,7 @@ def prover(r: Api) -> None:
         q = draw(r, rng)
         q.pop("require", None)
         dir = r.dir  # By the time that the reply is verified, a restore may have named another, which has no keys yet.
-        entry = r.call(rng.choice(list(r.ports)), "/v1/proof?" + urllib.parse.urlencode(q), timeout=8)
+        entry = r.call(rng.choice(r.servers()), "/v1/proof?" + urllib.parse.urlencode(q), timeout=8)
         if "levee-label" not in entry.get("head", {}):
             continue
         text = entry["body"]

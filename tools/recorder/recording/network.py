@@ -12,7 +12,7 @@ import subprocess
 import time
 from collections.abc import Callable
 
-from common import now
+from common import GATEWAY, now
 from recording.tape import Tape
 
 MACHINES = {"hq-1": "control", "hq-2": "control", "east-1": "storage", "east-2": "storage", "east-3": "storage", "field": "radio,sensors"}
@@ -25,7 +25,9 @@ class Network(Tape):
         self.dir = os.path.join(folder, "network")
         self.hosts: dict[str, str] = {}  # The rest of each machine's line in the hosts file. It is empty on one machine.
         self.running: dict[str, subprocess.Popen[bytes]] = {}
-        self.ports: dict[int, str] = {}  # Each control process's URL.
+        self.ports: dict[int, str] = {}  # Each replica's URL.
+        self.standbys: dict[int, str] = {}  # They follow the replicas' numbers, by shard.
+        self.gateways: dict[int, str] = {}
         self.said = ""  # What the last command printed.
         self.token, self.viewer, self.ca, self.subregions = "", "", "", 0
 
@@ -34,10 +36,16 @@ class Network(Tape):
             with open(os.path.join(self.dir, "cluster.json")) as f:
                 c = json.load(f)
             self.ports = dict(zip(c.get("control_numbers") or range(len(c["control"])), c["control"]))
+            self.standbys = dict(enumerate(c.get("standbys", ()), max(self.ports) + 1))
+            self.gateways = dict(enumerate(c.get("gateways", ()), GATEWAY))
             self.token, self.viewer, self.ca, self.subregions = c["token"], c["viewer_token"], c.get("ca", ""), c["subregions"]
             return True
         except (OSError, ValueError, KeyError, TypeError):
             return False
+
+    def servers(self) -> list[int]:
+        """Those that always have clients: the replicas and the gateways."""
+        return [*self.ports, *self.gateways]
 
     def launch(self, name: str, *args: str) -> None:
         with open(os.path.join(self.folder, "up.log"), "a") as log:
@@ -132,8 +140,8 @@ class Network(Tape):
     def hosts_file(self, hosts: dict[str, str]) -> str:
         return self.write("hosts.txt", "".join("%s %s\n" % line for line in hosts.items()))
 
-    def plan(self, *args: str) -> None:
-        self.hosts = {name: "%s %s" % (self.address(i + 1), roles) for i, (name, roles) in enumerate(MACHINES.items())}
+    def plan(self, machines: dict[str, str], *args: str) -> None:
+        self.hosts = {name: "%s %s" % (self.address(i + 1), roles) for i, (name, roles) in enumerate(machines.items())}
         if self.levee(shlex.join(["init", *args, "--record", "--hosts", self.hosts_file(self.hosts), "--start-in", "8s"])):
             raise RuntimeError("levee init failed")
 

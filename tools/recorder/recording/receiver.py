@@ -1,9 +1,10 @@
 """The webhook's receiver."""
 
 import http.server
+import json
 import threading
 
-from common import now
+from common import Json, now
 from recording.tape import Tape
 
 
@@ -14,6 +15,7 @@ class Receiver(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", port), Handler)
         self.tape, self.status, self.url = tape, 200, "http://127.0.0.1:%d/hook" % port
         self.paths: list[tuple[int, str]] = []  # When each post came, and to which path.
+        self.notices: list[Json] = []
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
 
@@ -26,6 +28,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         if len(body) < length:
             return
         self.server.paths.append((now(), self.path))
+        self.server.notices.append(json.loads(body))
         self.server.tape.put("hook", r=now(), status=status, body=body.decode(), head={k.lower(): v for k, v in self.headers.items()})
         self.send_response(status)
         self.send_header("Content-Length", "0")

@@ -20,13 +20,13 @@ T = TypeVar("T")
 class Run(Api):
     def __init__(self, binary: str, folder: str, port: int, seed: int) -> None:
         super().__init__(binary, folder, port, seed)
-        self.receiver = Receiver(self, port + 19)
+        self.receiver = Receiver(self, port + 31)
         self.old_revisions: dict[tuple[str, str], bytes | None] = {}
 
-    def start(self, scenario: str, machines: bool, history: Callable[["Run"], None] | None) -> None:
+    def start(self, scenario: str, machines: dict[str, str], history: Callable[["Run"], None] | None) -> None:
         made = [self.write("scenario.yaml", scenario), "--seed", str(self.seed)]
         if machines:
-            self.plan(*made)
+            self.plan(machines, *made)
             made = []
         if history:
             self.up(*made)
@@ -72,7 +72,7 @@ class Run(Api):
             if what in ("snapshot", "rollback", "wipe"):
                 self.whole_disk(what, role, rest[0])
             if role == "storage" and what not in ("snapshot", "heal", "resume", "restart"):
-                for n in list(self.ports):  # The first query after the fault.
+                for n in self.servers():  # The first query after the fault.
                     self.spawn(lambda n, where: self.get(n, "/v1/readings", kind="pressure", above=80, last="70s", subregions=where), n, rest[0])
 
     def whole_disk(self, what: str, role: str, n: str) -> None:
@@ -113,7 +113,9 @@ class Run(Api):
                     for x in status["nodes"]
                     if x["state"] != "up" or x["copies"] < 3
                 ]
-                lacking += ["control %d: control %d is %s" % (n, x["control"], x["state"]) for x in status["controls"] if x["state"] != "up"]
+                well = lambda x: x["state"] == "up" or x["state"] == "asleep" and x.get("standby")
+                lacking += ["control %d: control %d is %s" % (n, x["control"], x["state"]) for x in status["controls"] if not well(x)]
+                lacking += ["control %d: gateway %d is %s" % (n, x["gateway"], x["state"]) for x in status.get("gateways", ()) if not well(x)]
             if not lacking or now() - began > limit * 1000:
                 self.put("whole", s=began, r=now(), lacking=lacking)
                 return not lacking
@@ -130,11 +132,12 @@ class Run(Api):
     def finish(self, settle: float = 30, limit: float = 180) -> None:
         """Every fault has been repaired. Lets things settle, and asks each replica for everything."""
         self.whole(limit)
+        self.until(lambda: not self.read(0, "/v1/status").get("on_standby"), limit)
         self.operating = False
         time.sleep(settle)
         self.say("settled")
-        with concurrent.futures.ThreadPoolExecutor(len(self.ports)) as pool:
-            list(pool.map(self.ask_everything, list(self.ports)))
+        with concurrent.futures.ThreadPoolExecutor(len(self.servers())) as pool:
+            list(pool.map(self.ask_everything, self.servers()))
         self.put("roster", **self.call(0, "/v1/sensors"))
         for text in BAD_QUERIES:
             self.put("bad", **self.call(0, "/v1/readings?" + text))
