@@ -82,16 +82,21 @@ func TestAnOrderIsConfirmedOnceItIsOnThisDiskAndEachHolderThatIsUp(t *testing.T)
 	}
 }
 
-func TestAnOrderThatNoHolderHasAnsweredForIsPushedOnceMore(t *testing.T) {
+func TestAnOrderIsPushedAgainUntilAHolderAnswersForIt(t *testing.T) {
 	f := newRig(t).order(21, api.VerbRetire)
 	f.Synced(f.now(), f.ticket)
 	holders := f.pushedTo()
-	for turn, want := range [][]int{nil, nil, holders, nil} {
+	for turn, want := range [][]int{nil, nil, holders, nil, nil, holders} {
 		f.after(f.probes.patience())
 		f.office.Confirm()
 		if got := f.pushedTo(); !slices.Equal(got, want) {
 			t.Errorf("after %d deadlines it is pushed to %v, not to %v", turn+1, got, want)
 		}
+	}
+	f.storedBy(1)
+	f.after(3 * f.probes.patience())
+	if f.office.Confirm(); f.pushedTo() != nil || f.confirmed != 1 {
+		t.Errorf("after a holder's word it is pushed again, or is confirmed %d times", f.confirmed)
 	}
 }
 

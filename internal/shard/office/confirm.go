@@ -24,8 +24,8 @@ type pendingRecord struct {
 	replicas, keptBy []message.Addr
 	// enrols is set if the record is an enrolment, and retires if it is a retirement.
 	enrols, retires bool
-	// pushedAgain is set once it has been sent a second time.
-	pushedAgain bool
+	// pushedAt is when it was last sent again, or 0.
+	pushedAt steady.Time
 	// confirmed is told whether a holder has it.
 	confirmed func(stored bool)
 	// order is the record's, if it has one.
@@ -91,12 +91,12 @@ func (o *Office) Confirm() {
 	o.pushUnanswered(now, deadline)
 }
 
-// pushUnanswered sends a record once more if no holder has answered for it. A process pushes only to the nodes that
+// pushUnanswered sends a record again, every second deadline, until a holder has answered for it. A process pushes only to the nodes that
 // it leads, and a standby that has just woken leads none. They then come by the record in other ways, and may give no word.
 func (o *Office) pushUnanswered(now steady.Time, deadline time.Duration) {
 	for _, f := range o.unconfirmed {
-		if len(f.storedBy) == 0 && !f.pushedAgain && now.Sub(f.filed) > 2*deadline {
-			f.pushedAgain = true
+		if len(f.storedBy) == 0 && now.Sub(max(f.filed, f.pushedAt)) > 2*deadline {
+			f.pushedAt = now
 			o.host.SendRecords(f.sub, f.batch)
 		}
 	}
