@@ -91,8 +91,8 @@ func (o *Office) Confirm() {
 	o.pushUnanswered(now, deadline)
 }
 
-// pushUnanswered sends a record again, every second deadline, until a holder has answered for it. A process pushes only to the nodes that
-// it leads, and a standby that has just woken leads none. They then come by the record in other ways, and may give no word.
+// pushUnanswered sends a record again, every second deadline, until a holder has answered for it. A process pushes only to the
+// nodes that it leads, and a standby that has just woken leads none. They then come by the record in other ways, and may give no word.
 func (o *Office) pushUnanswered(now steady.Time, deadline time.Duration) {
 	for _, f := range o.unconfirmed {
 		if len(f.storedBy) == 0 && now.Sub(max(f.filed, f.pushedAt)) > 2*deadline {

@@ -244,6 +244,17 @@ def an_alarm_is_forgotten(c: Record) -> Spoiled:
     return None
 
 
+@doctor("P54", alarms.cells)
+def an_acknowledged_cell_rises_without_asking(c: Record) -> Spoiled:
+    asks_of = {p["sent"]["request_id"]: p["sent"].get("shown", {}).get("asks") for p in c.of("post")}
+    for e, body in whole_lists(c, "/v1/alarms"):
+        for a in (a for a in body["alarms"] if a["kind"] == "danger" and a["acknowledged"] and not a["closed"] and a.get("cells")):
+            if all(asks_of.get(ack.get("request_id")) == a["asks"] for ack in a["acknowledgements"]):
+                risen = dict(a, asks="other", cells=[dict(run, level="action", step=run["step"] + 100) for run in a["cells"]])
+                return [e, edited(e, dict(body, alarms=[risen]))]
+    return None
+
+
 @doctor("P46", danger.danger)
 def a_flood_has_no_alarm(c: Record) -> Spoiled:
     if any(e["line"].startswith("rules apply") for e in c.of("command")):
