@@ -52,7 +52,10 @@ def webhook(rec: Record) -> None:
     if rec.restored < INF:
         rec.must("P71", "the webhook outlasts a restore", any(e["r"] > rec.restored for e in rec.of("hook")))
     for name, notices in told.items():
-        rec.must("P69", "a story begins with opened", notices[0]["event"] == "opened", lambda: "%s: %s" % (name, [n["event"] for n in notices]))
+        # Two replicas may have opened it under different ids, and have compared them only once it had closed.
+        aliases = notices[0]["alarm"].get("includes", []) if notices[0]["event"] == "closed" else []
+        firsts = [notices[0], *(told[alias][0] for alias in aliases if alias in told)]
+        rec.must("P69", "a story begins with opened", any(n["event"] == "opened" for n in firsts), lambda: "%s: %s" % (name, [n["event"] for n in notices]))
     for a in rec.final or ():
         if max(ms(a["raised"]), ms(a["closed"] or a["raised"])) > rec.settled:
             continue
