@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >-
     Range queries over a levee's sensors. Every answer has a label that says whether readings are missing.
-    Any control process takes any request. Times are RFC 3339 in UTC with milliseconds.
+    Any control process or gateway takes any request, except that a backup or an import needs a control process.
+    Times are RFC 3339 in UTC with milliseconds.
     Pressure is in kPa (gauge) and moisture in percent.
 security: [{token: []}]
 paths:
@@ -348,7 +349,7 @@ paths:
         - {$ref: "#/components/parameters/before"}
       responses:
         "200":
-          description: One alarm for each incident, oldest first.
+          description: Each alarm is the trouble of one kind in one block of levee. They come oldest first.
           content: {application/json: {schema: {$ref: "#/components/schemas/Alarms"}}, application/geo+json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alarms/{id}/ack:

@@ -20,7 +20,8 @@ func faultCommand() *cobra.Command {
 		Use:   "fault WHAT ROLE N",
 		Short: "Break or repair a running process or sensor",
 		Long: `Fault does something to a real process, and returns once it has taken effect.
-ROLE is storage, control, radio or sensors; 'cluster', with no N, is all of them.
+ROLE is storage, control, gateway, radio or sensors; 'cluster', with no N, is all of them.
+A standby is 'control', with a number after the replicas'.
 For storage, N may be a run of neighbours, such as 5-14.
 
   kill        end it without warning
@@ -39,6 +40,8 @@ For storage and control also:
   fill-disk   fail its writes, which stops it
   skew-clock  set its clock wrong by --offset, or have it --stop for a time
   heal        end cut, slow, fill-disk and skew-clock
+
+A gateway also takes cut, slow, skew-clock and heal.
 
 ROLE 'site' is replica N of every shard. It takes kill, restart, pause, resume,
 wipe, power-loss, cut, slow and heal, and:

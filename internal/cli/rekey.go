@@ -19,7 +19,7 @@ import (
 func rekeyCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
-		Use:   "rekey storage|control N...",
+		Use:   "rekey storage|control|gateway N...",
 		Short: "Lock out a captured node: give it new keys, and have the old ones refused",
 		Long: `Rekey needs the directory that has operator.json. It has every node refuse the
 process's present keys and certificate, and writes new ones in its folder. What the
@@ -28,7 +28,7 @@ control center had already seen under the old keys still counts and verifies.
 A process that runs from this directory is restarted. For one on another machine,
 copy the folder's keys there and restart it.
 
-Rekeying a control process also replaces both built-in tokens.`,
+Rekeying a control process or a gateway also replaces both built-in tokens.`,
 		Example: "  levee rekey storage 43 --comment 'cabinet forced open'\n  levee rekey control 1",
 		Args:    cobra.MinimumNArgs(2),
 	}
