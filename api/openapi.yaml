@@ -959,6 +959,7 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string, description: The cause and what to change.}
+        everywhere: {type: boolean, description: "The shards themselves are overloaded. Wait, and do not ask another server."}
     Answer:
       type: object
       required: [label, watermark, from, to, started, query, network, totals, subregions, gaps, pending, readings]

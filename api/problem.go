@@ -56,6 +56,8 @@ type Problem struct {
 	Status int    `json:"status"`
 	// Detail names the cause and what to change.
 	Detail string `json:"detail"`
+	// Everywhere says that the shards themselves have refused a wide read, so to ask another server now only adds to their load.
+	Everywhere bool `json:"everywhere,omitempty"`
 }
 
 func (p *Problem) Error() string { return fmt.Sprintf("%s (HTTP %d)", p.Detail, p.Status) }

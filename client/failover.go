@@ -316,7 +316,7 @@ func (r *race) settle(o outcome) bool {
 			r.keepShard(o.server)
 			return false
 		}
-	case o.err == nil || final(o.err):
+	case o.err == nil || final(o.err) || overloadedEverywhere(o.err) && r.fallback == nil:
 		for _, overtaken := range r.running[:i] {
 			overtaken.shun()
 		}

@@ -20,9 +20,11 @@ var errHung = errors.New("it answers nothing")
 
 // Forward is for a proxy. It sends a request with its own method, path and headers, and so with its own token, and
 // returns the response unread. It moves on from a server that hangs, fails or answers 503, and never asks two at once.
+// It stops at the second that is overloaded, since its own client will ask other proxies too.
 // The body of a change goes to one server at most, so the change is never carried out twice.
 func (c *Client) Forward(r *http.Request, body []byte, change bool) (*http.Response, error) {
 	var failures []error
+	refusedBefore := false
 	for _, s := range c.order(nil) {
 		if s.silent() {
 			c.check(s)
@@ -38,13 +40,20 @@ func (c *Client) Forward(r *http.Request, body []byte, change bool) (*http.Respo
 		if err == nil && (resp.StatusCode != http.StatusServiceUnavailable || acted) {
 			return resp, nil
 		}
-		s.shun()
 		if err == nil {
 			err = problemOf(resp)
-		} else if acted {
+		}
+		if overloadedEverywhere(err) {
+			return nil, err
+		}
+		if s.shun(); acted {
 			return nil, fmt.Errorf("%w: %w", ErrMayHaveActed, err)
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", s.base, err))
+		if overloaded(err) && refusedBefore {
+			break
+		}
+		refusedBefore = refusedBefore || overloaded(err)
 	}
 	return nil, errors.Join(failures...)
 }

@@ -2,13 +2,17 @@ package client
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/levee/api"
 )
 
 // byPort hangs on the ports that begin with 9, once it has read any body. The others answer at once.
@@ -64,6 +68,43 @@ func TestForwardWaitsOnceForServersThatAllHangAndGivesAChangeToOne(t *testing.T)
 			}
 			if change && (!errors.Is(err, ErrMayHaveActed) || len(*bodies) != 1) || !change && err != nil || time.Since(began) > 2*checkPatience {
 				t.Errorf("as a change (%v), after %v it has %v, and %v have had the body", change, time.Since(began), err, *bodies)
+			}
+		})
+	}
+}
+
+// allOverloaded refuses every request for an overview, and counts them.
+type allOverloaded struct {
+	everywhere bool
+	asked      atomic.Int64
+}
+
+func (s *allOverloaded) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/v1/overview" {
+		s.asked.Add(1)
+	}
+	body, err := json.Marshal(api.Problem{Type: api.OverloadProblem, Everywhere: s.everywhere})
+	return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: io.NopCloser(bytes.NewReader(body))}, err
+}
+
+func TestHowManyOverloadedServersAreAskedForAWideRead(t *testing.T) {
+	for _, tc := range []struct {
+		everywhere, forwarded bool
+		want                  int64
+	}{{false, false, 4}, {false, true, 2}, {true, false, 1}, {true, true, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, _ := clientByPort(t, Config{Servers: hungServers})
+			servers := &allOverloaded{everywhere: tc.everywhere}
+			c.credentials.get().calls = &http.Client{Transport: servers}
+			var err error
+			if tc.forwarded {
+				request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/overview", nil)
+				_, err = c.Forward(request, nil, false) //nolint:bodyclose // there is no response
+			} else {
+				_, err = c.Do(t.Context(), http.MethodGet, "/v1/overview", nil)
+			}
+			if !overloaded(err) || servers.asked.Load() != tc.want {
+				t.Errorf("%+v: it has asked %d: %v", tc, servers.asked.Load(), err)
 			}
 		})
 	}

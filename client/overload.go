@@ -88,6 +88,11 @@ func overloaded(err error) bool {
 	return refused && p.Type == api.OverloadProblem
 }
 
+func overloadedEverywhere(err error) bool {
+	p, refused := errors.AsType[*api.Problem](err)
+	return refused && p.Everywhere
+}
+
 // onlyBusy reports whether a server has just given a sound answer, or refused one for overload. Another shard would only pass a request back to it.
 func (s *server) onlyBusy() bool {
 	return since(&s.servedAt) < recheckEvery

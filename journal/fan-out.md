@@ -97,6 +97,14 @@ This is `levee bench calm --subregions 24 --rate 100` on three cores of a busy m
 The campaign found rounds of streams that took over 2 s. A replica with most of its nodes cut doubted its reply, and its twin at a poor site was given three of its own long round trips to do better.
 A second opinion now gets what the first replica's links explain. It gets the whole patience only if the first reply is of little use, and the twin is not cut off too. That can still make a round too old for a label, and the server then drops it. The simulator had to learn to.
 
+## Overloaded shards
+
+With a million sensors and a quarter of the flooded links out, over a quarter of the shards were overloaded, so every national overview was refused. Each was then tried 12 times, at servers that all asked the same shards.
+A query of four shards or more is now refused only if half of them are overloaded. That refusal says `everywhere`, and the client asks nobody else. A process that passes a request on stops at the second refusal for overload.
+This has unit tests, and I have not run it at that size.
+
+A hot shard asked through another process gives 0.45 to 0.80 of the direct rate, with a median of 0.61. The old path gave 0.48 to 0.61, with 0.52. That is six pairs each on three shared cores, so the target of 0.6 is not shown.
+
 ## What went
 
 Batches, the pair's shortcut, the failure detector for calls between shards, the table of stragglers, Arrow between shards, `severed`, `outdone`, `trailing`, and the errands that twins sent by way of storage. Twins that are cut from each other, while one of them also lacks a shard, now only mark that answer. They used to give it 503 as well. That takes two faults.

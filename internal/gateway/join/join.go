@@ -5,7 +5,7 @@
 //   - All parts of an answer have one window and one watermark.
 //   - It can only make a label worse, but for a silent slot that another shard has delivered: see query.Conclude.
 //   - A shard that gives no reply makes its own subregions unavailable, and no others.
-//   - Overload refuses the whole query and changes no label, unless at most a quarter of its shards have it.
+//   - Overload refuses the whole query and changes no label, unless it spans four shards or more and fewer than half have it.
 //   - A query about all subregions is refused if a shard's plan has more of them than this process's.
 package join
 
@@ -68,18 +68,19 @@ func (j *Joiner) checkPlan(q *query.Query, result *gateway.Result) error {
 
 // Failure says why a shard has given no reply: in a detail for its parts' reason, or in an error that fails the whole request.
 //
-// A wide query loads all its shards alike. So if only a few of them are overloaded, the trouble is theirs, as when
-// their machines are starved. They then cost their own parts, as dead ones do, and hide no flood elsewhere.
+// A wide query loads all its shards alike. So if fewer than half of them are overloaded, the trouble is theirs, as when
+// their machines are starved or their links return. They then cost their own parts, as dead ones do, and hide no flood elsewhere.
 func Failure(result *gateway.Result, reply *gateway.Reply, shortOfCPU bool) (detail string, err error) {
-	const few = 4 // at most one in so many
+	const wide = 4 // shards
 	if refusal := Overload(reply, shortOfCPU); refusal != nil {
-		overloaded := 0
-		for i := range result.Replies {
-			if other := &result.Replies[i]; other.Overloaded || Overload(other, shortOfCPU) != nil {
-				overloaded++
-			}
-		}
-		if few*overloaded > len(result.Replies) {
+		switch {
+		case len(result.Replies) < wide:
+			return "", refusal
+		case halfOverloaded(result, false):
+			shared := *refusal // other queries may have the same reply
+			shared.Everywhere = true
+			return "", &shared
+		case halfOverloaded(result, shortOfCPU):
 			return "", refusal
 		}
 		return "they are too slow, or have too much to do", nil
@@ -91,6 +92,16 @@ func Failure(result *gateway.Result, reply *gateway.Reply, shortOfCPU bool) (det
 		return "", reply.Problem
 	}
 	return reply.Problem.Detail, nil
+}
+
+func halfOverloaded(result *gateway.Result, shortOfCPU bool) bool {
+	overloaded := 0
+	for i := range result.Replies {
+		if r := &result.Replies[i]; r.Overloaded || Overload(r, shortOfCPU) != nil {
+			overloaded++
+		}
+	}
+	return 2*overloaded >= len(result.Replies)
 }
 
 // Overload returns the refusal, if overload has kept a shard from replying. Silence is no overload, and nor is lateness unless a process says so.

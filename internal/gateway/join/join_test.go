@@ -111,6 +111,8 @@ func TestWhichFailuresOfAShardCostOnlyItsOwnParts(t *testing.T) {
 		"overloaded":               {2, map[int]gateway.Reply{1: overloaded}, ""},
 		"late and overloaded":      {2, map[int]gateway.Reply{1: {Outcome: gateway.Late, Overloaded: true}}, ""},
 		"one of four overloaded":   {4, map[int]gateway.Reply{1: overloaded}, "too much to do"},
+		"three of seven":           {7, map[int]gateway.Reply{1: overloaded, 3: overloaded, 5: overloaded}, "too much to do"},
+		"one of three overloaded":  {3, map[int]gateway.Reply{1: overloaded}, ""},
 		"two of four overloaded":   {4, map[int]gateway.Reply{1: overloaded, 2: overloaded}, ""},
 		"another says that it is":  {4, map[int]gateway.Reply{1: overloaded, 2: {Overloaded: true}}, ""},
 		"about other subregions":   {2, map[int]gateway.Reply{1: {Outcome: gateway.Answered, Body: AppendPacked(nil, &api.Answer{Label: api.Complete}, nil)}}, "answered"},
@@ -122,6 +124,16 @@ func TestWhichFailuresOfAShardCostOnlyItsOwnParts(t *testing.T) {
 		if tc.reason == "" && err == nil ||
 			tc.reason != "" && (err != nil || a.Label != api.Unavailable || a.Subregions[1].Label != api.Complete || !strings.HasSuffix(a.Subregions[2].Reason, tc.reason)) {
 			t.Errorf("%s: got %+v, %v", name, a, err)
+		}
+	}
+}
+
+func TestOnlyTheShardsOwnOverloadIsSaidToBeEverywhere(t *testing.T) {
+	for _, theirs := range []bool{false, true} {
+		late := gateway.Reply{Outcome: gateway.Late, Overloaded: theirs}
+		_, err := Failure(&gateway.Result{Replies: slices.Repeat([]gateway.Reply{late}, 4)}, &late, true)
+		if p, refused := errors.AsType[*api.Problem](err); !refused || p.Everywhere != theirs {
+			t.Errorf("with the shards overloaded (%v), it gives %#v", theirs, err)
 		}
 	}
 }

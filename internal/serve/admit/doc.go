@@ -11,7 +11,7 @@
 //
 // Shares guard against mistakes, not attacks: the holder of a token can take several by varying its User-Agent.
 //
-// Load changes no label, but for one case: if at most a quarter of a query's shards are overloaded, only their parts
+// Load changes no label, but for one case: if fewer than half of a wide query's shards are overloaded, only their parts
 // are unavailable. A refusal comes at once, with the type urn:levee:overload. A client that takes no byte of its
 // response for 10 s, or of a long answer for ten minutes, is disconnected, and sooner when memory is short. A client
 // that keeps asking before Retry-After is up may wait up to 8 s for each further refusal.
