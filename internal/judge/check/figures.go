@@ -150,14 +150,15 @@ func (m *figures) part(p *part, measured bool) {
 	if m.noteTakeover(p); !measured {
 		return
 	}
-	for i := range p.gaps {
+	excused := m.history.options.Flooding.excuses(p.Subregion, p.flight)
+	for i := 0; i < len(p.gaps) && !excused; i++ {
 		m.gap(p, &p.gaps[i])
 	}
 	m.result.Parts[p.Label]++
 	if c := m.story; c.holds(p.received) {
 		c.steps[c.stepAt(p.received)].Parts[p.Label]++
 	}
-	if !p.healthy || m.history.options.Flooding.excuses(p.Subregion, p.flight) {
+	if !p.healthy || excused {
 		return
 	}
 	m.result.HealthyUnavailable.add(p.Label == api.Unavailable)
