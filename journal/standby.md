@@ -39,8 +39,27 @@ A standby is an ordinary control process whose node sleeps. The ledger follows f
 
 The first surge on real processes missed the guard on needless gaps, with 74%. The standby listed every sensor as silent in the time that it had not read. The parts were `unavailable`, so no promise was broken, but the map would have shown a drowned levee. Any replica with an empty disk did the same. None does now.
 
+## Measured
+
+Real processes on one shared machine, one run each, with `levee bench surge`. The time is from the loss until ten minutes were vouched for. No promise broke.
+
+| Shard | Flood | Past | Links | Cores | Time |
+|---|---|---|---|--:|--:|
+| 4 small subregions | Partly | 6 h | LAN | 3 | 15 s |
+| 40 subregions | 95% for ten minutes | 3 days | `cellular` | 3 | 21 s |
+| 200 subregions | The same | 2 days | LAN | 11, crowded | 112 s |
+
+**The last misses the target of 60 s.** The standby read 640 MB with about 90 s of CPU, of which a third is signatures, and control waited for a core longer than it ran. It also had only one fetch out for each core. A turn lasts a beat at most, so on slow links four of them bring under 4 MB a second. A waking standby now has 24, which took the slowest of 40 simulated subregions on `cellular` from 58 s to 27 s. The full shard has not been run since.
+
+In the first run, all 136 alarming readings of the lost shard's first minute reached the stream, the last after 14 s. The other two missed guards on unread history: long windows stay `unavailable` past the three minutes, and list the witnessed readings that they lack as gaps.
+
+A sleeping standby takes about a hundredth of a core, and its store is 48 KB.
+
 ## Limits
 
+- All subregions are read in turn, so most are judged only near the end of the ten minutes' reading. Skipping in two steps would judge sooner, but a log can have only one skipped part.
+- A replica that has fallen behind does not skip. One that is short of CPU would have to do so again and again.
+- On narrow links a standby can call even a recent window unread for minutes, which was not traced. One of 340 takeovers of the campaign failed for that.
 - While both replicas are away, the standby's lists are marked, since the two may have confirmed an action between them.
 - A webhook that takes no posts keeps it awake.
 - Two standbys that hang while they wake keep their machine's turns.

@@ -49,7 +49,8 @@ func (p *Paging) String() string {
 type desks struct {
 	server *http.Server
 	// urls is by district.
-	urls map[string]string
+	urls   map[string]string
+	opened time.Time
 
 	mu     sync.Mutex
 	paging Paging
@@ -78,7 +79,7 @@ func openDesks(districts api.Districts) (*desks, error) {
 		districts = api.Districts{{}}
 	}
 	routes := http.NewServeMux()
-	all := &desks{server: &http.Server{Handler: routes, ReadTimeout: time.Minute}, urls: map[string]string{}, byName: map[string]*desk{}}
+	all := &desks{server: &http.Server{Handler: routes, ReadTimeout: time.Minute}, urls: map[string]string{}, opened: time.Now(), byName: map[string]*desk{}}
 	for i, district := range districts {
 		d := &desk{allowance: rate.NewLimiter(postsASecond, postsASecond), posts: map[string]int{}, told: map[alarmAt]time.Time{}}
 		all.urls[district.Name], all.byName[district.Name] = fmt.Sprintf("http://%v/%d", l.Addr(), i), d
@@ -132,7 +133,7 @@ func (all *desks) sum(alarms []check.FirstAlarm, ended time.Time) *Paging {
 	p := &all.paging
 	for _, a := range alarms {
 		d := all.byName[a.District]
-		if d == nil {
+		if d == nil || a.Raised.UTC().Before(all.opened) { // as in a past that the network began with
 			continue
 		}
 		told, waits := d.told[alarmAt{a.ID, a.Level}], &p.RuleToWarning

@@ -17,6 +17,7 @@ func TestADeskPutsOffWhatItCannotTakeAndAnAlarmThatItNeverHearsOfIsInfinitelyLat
 	if err != nil {
 		t.Fatal(err)
 	}
+	all.opened = all.opened.Add(-2 * time.Hour)
 	defer all.server.Close()
 	all.byName["North"].allowance.SetLimit(0)
 	for _, id := range []string{"a", "a", "b"} {
