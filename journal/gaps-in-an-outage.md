@@ -38,6 +38,35 @@ A sheet holds gaps exactly as the plain answer lists them. So no change needs a 
 
 ## Each change's gain
 
+The benchmarks are in `internal/ledger`. A flooded shard of 200 subregions has had 50 links out for three minutes, and half of those digests are carried: 27,000 gaps.
+Times are in ms, the median and range of three runs in turn on a busy 32-core EPYC machine. Under a fifth means little.
+
+`BenchmarkOutage` is the shard's work for a query about all of it, with one change taken out at a time:
+
+| | An overview | A round of its own stream | Garbage, MB |
+|---|--:|--:|--:|
+| All changes | 6.8 (5.7-7.2) | 7.8 (7.4-8.5) | 0.9 |
+| Without the pools | 14.4 (14.1-15.1) | 15.8 (13.0-16.8) | 18 |
+| Without the neighbours' lists | 7.2 (7.1-8.9) | 8.1 (7.3-8.4) | 0.9 |
+| Without dealing by phase | 6.5 (5.9-7.2) | 8.5 (7.5-8.7) | 0.9 |
+
+The last two are within the noise. They stay because in the profile each took about 1 ms less. The benchmark's disk is in memory, so it does not show the search for pages, which was 3 to 4% of a real process.
+
+Counts took that overview's reply from 548 kB to 8.6 kB, and left the shard's time as it was: 6.8 and 7.0 in one run each. Before the table of texts was mended, the reply had 2.9 MB.
+
+`BenchmarkOutageBetweenProcesses` is that shard's part of a gateway's round:
+
+| | At the shard | At the gateway | Reply, kB |
+|---|--:|--:|--:|
+| A list, with each reason in full | 10.1 (10.0-10.8) | 9.3 (7.6-10.1) | 3,195 |
+| A list | 5.8 (5.6-6.3) | 5.1 (4.7-5.7) | 601 |
+| Sheets, all interned and then abridged | 10.9 (10.0-12.3) | 1.8 (1.6-2.1) | 95 |
+| Sheets, of which only the changed are interned | 8.1 (7.7-10.0) | 1.8 (1.7-2.0) | 95 |
+
+The first row is from a slower minute, in which the second was 6.3 and 5.4. A gateway's feed now keeps about 25 bytes for a gap, where it kept 160.
+
+On real processes, `levee bench surge --subregions 40 --warmup 2m --for 6m` broke no promise in 48,594 answers and 14,624 labels, which were at most 0.71 s apart.
+With `--set deployment.shard_size=10`, and so with gateways, it broke none in 48,487 and 14,600, at most 0.67 s apart. Only four links are out in those, so they show that answers are right, and not what a nation costs.
 
 ## How it is tested
 
@@ -47,9 +76,9 @@ A sheet holds gaps exactly as the plain answer lists them. So no change needs a 
 ## What went wrong
 
 - **Skipping the disk for every unlisted page** failed `TestADamagedLedgerIsNeverAnsweredFrom`. If a subregion's list of pages is lost, that search is what finds its old readings. Only recent periods skip it now.
-- **Sheets save no CPU in sum.** I had expected them to. They move it from the gateway, which has all flooded shards' gaps, to the shards, and they save bytes and memory.
+- **Sheets save little CPU in sum**, and at first cost more than they saved. They move it from the gateway, which has all flooded shards' gaps, to the shards, and they save bytes and memory.
 
 ## What stands in the way
 
-**A shard still makes every gap for every query**, at about 130 ns each. Its own streams still keep theirs as a list, at 160 bytes each. A part's gaps are not shared among streams, since they depend on the window, the watermark and the range.
+**A shard still makes every gap for every query**, at about 200 ns each. Its own streams still keep theirs as a list, at 160 bytes each. A part's gaps are not shared among streams, since they depend on the window, the watermark and the range.
 The next step would be to keep the cuts of each phase with the view, so that a query makes only those of the phases that its window has moved in. But any report from next door ends a view, about seven times a second in a flood, so views would first have to end by sensor.

@@ -29,7 +29,7 @@ func Abridge(plan *roster.Plan, q *Query, a *api.Answer) {
 	case q.Sheets && len(a.Gaps) >= fewestGapsForSheets*len(a.Subregions):
 		unlistOwnGaps(plan, q, a, func() {
 			a.Unlisted.InSheets = len(a.Gaps)
-			a.GapSheets = sheet.Abridge(sheet.OfGaps(api.Time(plan.Period.Milliseconds()), a.Gaps), q.HeldGaps)
+			a.GapSheets = sheet.OfGaps(api.Time(plan.Period.Milliseconds()), a.Gaps, q.HeldGaps)
 		})
 	}
 }

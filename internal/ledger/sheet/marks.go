@@ -117,7 +117,7 @@ func Abridge(sheets []Sheet, held Marks) []Sheet {
 	var oldest, newest mark
 	endRun := func() {
 		if oldest != "" {
-			abridged = append(abridged, unique.Make(string(appendMark(room, oldest.subregion(), oldest.first(), newest.last(), [sha256.Size]byte{}))))
+			abridged = append(abridged, bareMark(oldest, newest))
 		}
 		oldest = ""
 	}
@@ -136,6 +136,11 @@ func Abridge(sheets []Sheet, held Marks) []Sheet {
 	}
 	endRun()
 	return append(abridged, rest...)
+}
+
+// bareMark stands for the asker's sheets from one mark to another of the same subregion.
+func bareMark(oldest, newest mark) Sheet {
+	return unique.Make(string(appendMark(make([]byte, 0, markBytes), oldest.subregion(), oldest.first(), newest.last(), [sha256.Size]byte{})))
 }
 
 var errNotSheets = errors.New("a shard's reply has rows that are damaged, or refers to some that this process does not hold")
