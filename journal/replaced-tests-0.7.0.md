@@ -53,3 +53,31 @@ forwarding off the lock, the wait for syncs, group commit, wait notes, the chain
 The random tests that compare the ledger's shared results with plain ones passed on 12 to 500 fresh seeds each.
 No test held the stamps against sealing, so `TestAPeriodWhoseStampIsUnchanged…` now does. Twelve simulated floods with a cut, a pause or a kill broke no promise and raised no misbehaviour alarm.
 No real processes were run, and no planted bug.
+
+## The second half: cells, notices, gateways and standbys
+
+Another model, which wrote none of it, read the changes since `cc330af6`. Where a test was gone without a clear reason, it ran the old story on the new code.
+
+| Change | Verdict |
+|---|---|
+| Growth that a backlog shows, under a rule that stands unmet | **A bug.** Three sensors went from 100 to 300 kPa, with no ask and no new peak, since only windows that met the rule were looked at. Fixed, and the test is back |
+| Five of six stories of a danger that returns (P106, P132) | Given up in their letter, but **more widely than was listed**. With no fault at all, a lasting boil holds its whole subregion's cells open, so a second flood asks nobody until the reminder. The known issue now says so, with three stories. The sixth still passed, and is back |
+| Growth on the smaller side of a border (P146) | **Loosened without cover.** It asks if that side has an alarm, which now has a test. The rest is a known issue |
+| A dead shard's open alarms after a neighbour's restart; the status 200 of a replica that reaches no other | **Loosened without cover.** Each is now a known issue. Both replies say what they lack, so neither is a wrong answer |
+| A webhook's restart with posts unsent; a low pressure that falls further | The product was right, but only a random test or a pure function held it. Both tests are back |
+| P145, and growth tests that raise three sensors for one | Given up: a step goes by the third worst sensor. Two liars have a test, and three a known issue |
+| P53, merging, ids, and the drill `merges` | Given up. The new rule is checked in the simulator and by the recorder, and stored alarms keep the old tests |
+| P68, P69, P113, and the tests of stories and corrections | Given up: a notice is a state. The last event is still true, and every announced alarm closes |
+| P441: an ask that is no graver than the desk knows may wait 90 s for its post | Weaker, by design, and tested. An alarm's first call for action does not wait |
+| Hubs, mirrors, tallies, and calls between shards | The code is gone. The test of promise 4 across shards keeps its assertions, and has a new planted bug |
+| A note with no place, in the log of a far stretch | Given up: a list asks only nearby shards. The whole log has it, and the manual says so |
+| A waiting reply is charged its packed bytes | As strict: that is all it holds. It is charged eight times as much before it is unpacked |
+| A detour's test no longer wants quiet when a fifth of the sensors are stranded | The old test was wrong, as nobody can tell those from the drowned. Loss alone must still raise nothing, and the alarm may not say that they stopped |
+| An `unavailable` part lists no silence in unread history | The labels are the same, and unread is not empty |
+| The checker: `everyPlaceAsks` for `dangerAsksAgain` | Stricter about places, but it no longer sees a return. Its half about asking is off in any run with a control fault |
+| The checker: breaks, far parts, a handover at a redraw; the recorder's P49 | Stricter, or narrow. The handover excuses only a needless alarm. No rule excuses a standby or a roll call |
+| The simulated server drops a stale round that spans shards | The real one does too, and the checker is the same |
+| The test of an added levee waits for a complete window to prove | Right: one window of a lossy radio may have a gap. Any other failure still ends the test |
+
+**Not read:** the bodies of the deleted tests of hubs, mirrors, stories, ids, `ask_test.go` and `places_test.go`, beyond their names and a few samples; most new tests; the load generator's clients; the smaller changes in `cmd/levee`, `cli` and `ops`.
+No test now holds that a crowd's 1,000 reads leave a shard's link free for those on duty, only that one passes a viewer's. No real processes were run.

@@ -42,6 +42,7 @@ func (j *dangerJudge) tryAll(k *look, tallies *danger.Tallies) *outcome {
 		for i := range spells {
 			waits = !j.tell(l, t.rule, &spells[i], k.waits(&t)) || waits
 		}
+		j.followUnmet(l, t, spells)
 		if waits || thin {
 			found.putOff, found.idle = true, found.idle && !waits && j.addsNothing(l, t)
 		}
@@ -62,6 +63,20 @@ func (t *trial) spells(l evaluation) (spells []danger.Spell, thin bool) {
 		spells, thin = since(t.from)
 	}
 	return slices.DeleteFunc(spells, func(s danger.Spell) bool { return s.Last <= t.ends.From }), thin
+}
+
+// followUnmet records the steps that a standing rule's cells reached in those of a trial's windows that do not meet it.
+func (j *dangerJudge) followUnmet(l evaluation, t trial, spells []danger.Spell) {
+	for l.present = t.ends.To; l.present > t.ends.From; l.present = l.present.Add(-min(j.plan.Period, t.rule.Window())) {
+		if slices.ContainsFunc(spells, func(s danger.Spell) bool { return s.First <= l.present && l.present <= s.Last }) {
+			continue
+		}
+		st := j.standsAs(l.subregion, t.rule)
+		if st == nil || l.present < st.open.Opened {
+			return
+		}
+		j.followSteps(l, *st)
+	}
 }
 
 // tell records whatever a spell adds to the subregion's alarms. It reports false if that is a late danger, and has to wait.

@@ -83,6 +83,33 @@ func TestAReceiverThatComesBackGetsTheNewestOfEachGravestFirst(t *testing.T) {
 	})
 }
 
+func TestARestartLosesAndRepeatsNothing(t *testing.T) {
+	inVirtualTime(t, func(rc *receiver) {
+		sh := shard{rc.newReplica().start()}
+		sh.edit("told")
+		sh.edit("over")
+		if time.Sleep(soon); len(rc.news()) != 2 {
+			t.Fatalf("the receiver has %+v", rc.events)
+		}
+		rc.answer(http.StatusBadGateway)
+		sh.edit("over", closes)
+		sh.edit("flood", danger(api.LevelAction, 0))
+		sh.edit("brief")
+		time.Sleep(time.Minute)
+		sh.edit("brief", closes)
+		time.Sleep(2 * time.Hour)
+		sh[0].stop()
+		rc.replyWith(nil)
+		sh[0].start()
+		rc.expect(time.Minute, "flood opened, brief opened, brief closed, over closed")
+		for id, posts := range rc.taken {
+			if posts != 1 {
+				t.Errorf("%s was posted %d times", id, posts)
+			}
+		}
+	})
+}
+
 func TestACallForActionPassesWhatTwelveShardsHaveWaiting(t *testing.T) {
 	for seed := range uint64(20) {
 		inVirtualTime(t, func(rc *receiver) {

@@ -297,3 +297,82 @@ func TestASecondBoilAsksOnceHoweverLateItsReadingsAre(t *testing.T) {
 		}
 	}
 }
+
+func TestADangerThatStandsUnmetAsksOnceWhenABacklogShowsGrowth(t *testing.T) {
+	many := floodRule("many", api.LevelWarning)
+	many.Count = 7
+	unmet := kPa{21: 100, 23: 100, 25: 100}
+	for level, asks := range map[float64]int{130: 0, 300: 1} {
+		r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{many} })
+		r.flows(3, kPa{21: 100, 23: 100, 25: 100, 27: 100})
+		r.flows(20, unmet)
+		before, backlog := r.dangerAsks(), r.nextReports(kPa{21: level, 23: level, 25: level})
+		r.flows(15, unmet)
+		r.log(backlog...)
+		r.flows(15, unmet)
+		if peak := alarm.Incident(r.sub.alarms.Episodes()).Peak(); r.dangerAsks() != before+asks || asks > 0 && peak.Value != level {
+			t.Errorf("at %v kPa it asks %d times, with the peak %v", level, r.dangerAsks()-before, peak)
+		}
+	}
+}
+
+func TestALowPressureAsksAgainAsItFalls(t *testing.T) {
+	low := floodRule("low", api.LevelWarning)
+	low.Above, low.Below = nil, new(20.0)
+	r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{low} })
+	for _, step := range []struct {
+		level float64
+		asks  int
+	}{{19, 1}, {12, 1}, {4, 2}} {
+		if r.flows(20, kPa{21: step.level, 23: step.level, 25: step.level}); r.dangerAsks() != step.asks {
+			t.Errorf("at %v kPa it has asked %d times", step.level, r.dangerAsks())
+		}
+	}
+}
+
+// asksAsItsSmallerSideGrows has a boil with four sensors at the east end of subregion 2, and three across the border, which rise.
+// Its rule needs so many readings, and a window has two of each sensor.
+func asksAsItsSmallerSideGrows(t *testing.T, count int) int {
+	local := floodRule("local", api.LevelWarning)
+	local.Count, local.Within = count, 50
+	r := newRig(t, func(c *roster.Config) { c.Reach, c.Danger = 0, []api.Rule{local} })
+	flows := func(beside float64) {
+		for range 20 {
+			own := r.nextReports(kPa{21: 95, 23: 95, 25: 95, 27: 95})
+			for _, rep := range own {
+				rep.X = 254
+			}
+			r.log(own...)
+			for _, id := range []roster.SensorID{31, 33, 35} {
+				other := readingOf(id, own[0].Period)
+				other.X, other.Value = 1, roster.ValueOf(beside)
+				r.logIn(3, r.entries(other)...)
+			}
+			r.watchDanger(r.sub.view)
+			r.watchDanger(r.layout.subregion(3).view)
+		}
+	}
+	asks := func() (all int) {
+		for _, e := range r.Episodes() {
+			all += len(e.Asks)
+		}
+		return all
+	}
+	flows(95)
+	before := asks()
+	if before == 0 {
+		t.Fatal("the boil has no alarm")
+	}
+	flows(250)
+	return asks() - before
+}
+
+func TestABoilOnABorderAsksWhenItGrowsOnItsSmallerSide(t *testing.T) {
+	if asks := asksAsItsSmallerSideGrows(t, 9); asks != 1 {
+		t.Errorf("it asks %d times", asks)
+	}
+}
+
+func TestKnownIssueABoilGrowsUnaskedOnASideOfABorderThatHasNoAlarm(t *testing.T) {
+	known.IssueIf(t, asksAsItsSmallerSideGrows(t, 13) == 0, "three sensors in a boil have gone from 95 to 250 kPa, and nobody is asked again")
+}
