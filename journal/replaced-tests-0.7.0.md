@@ -75,9 +75,13 @@ Another model, which wrote none of it, read the changes since `cc330af6`. Where 
 | A detour's test no longer wants quiet when a fifth of the sensors are stranded | The old test was wrong, as nobody can tell those from the drowned. Loss alone must still raise nothing, and the alarm may not say that they stopped |
 | An `unavailable` part lists no silence in unread history | The labels are the same, and unread is not empty |
 | The checker: `everyPlaceAsks` for `dangerAsksAgain` | Stricter about places, but it no longer sees a return. Its half about asking is off in any run with a control fault |
-| The checker: breaks, far parts, a handover at a redraw; the recorder's P49 | Stricter, or narrow. The handover excuses only a needless alarm. No rule excuses a standby or a roll call |
+| The checker: breaks, far parts, a handover at a redraw; the recorder's P49 | Stricter, or narrow. The handover excuses only a needless alarm. No promise is excused for a standby or a roll call |
 | The simulated server drops a stale round that spans shards | The real one does too, and the checker is the same |
 | The test of an added levee waits for a complete window to prove | Right: one window of a lossy radio may have a gap. Any other failure still ends the test |
+| P23: overload may cost the labels of under half of a wide query's shards, not a quarter | Weaker, and not in the redesigns. Those parts are `unavailable`, where the whole was refused. Both sides of the limit are tested |
+| The takeover's minute now needs enough CPU | A miss of 112 s was written into a new promise. It is a known issue, with no test |
+| The checker's guards on needless and undetermined gaps pass over a lost shard until its takeover is due | Loosened, for at most 3 minutes of one shard, as its other figures were. Labels and rows are still checked |
+| The recorder with standbys and gateways; a `closed` under an alarm's other id | Narrow, and each excuse but the last is in its README. The report need not name the seconds before a standby woke |
 
 **Not read:** the bodies of the deleted tests of hubs, mirrors, stories, ids, `ask_test.go` and `places_test.go`, beyond their names and a few samples; most new tests; the load generator's clients; the smaller changes in `cmd/levee`, `cli` and `ops`.
 No test now holds that a crowd's 1,000 reads leave a shard's link free for those on duty, only that one passes a viewer's. No real processes were run.
