@@ -64,6 +64,9 @@ func (j *judge) recordsIn(o *loadgen.Observation, known map[string]*record) map[
 		return slices.Contains(o.Actions, a)
 	}
 	for _, alarm := range o.Alarms {
+		if len(covered(&alarm)) == 0 && j.liesElsewhere(o, &alarm) {
+			continue
+		}
 		if len(covered(&alarm)) == 0 {
 			places[alarm.ID], j.aboutProcess[alarm.ID] = -1, alarm.Kind
 		}
@@ -114,6 +117,13 @@ func (j *judge) recordsIn(o *loadgen.Observation, known map[string]*record) map[
 		}
 	}
 	return records
+}
+
+// liesElsewhere reports whether an alarm about a process lies outside the subregions of a list, in a network of
+// several shards. Such a list has it only while it is open. It stays in the lists that name the subregion in its id.
+func (j *judge) liesElsewhere(o *loadgen.Observation, alarm *api.Alarm) bool {
+	home, named := api.SubregionOfAlarm(alarm.ID)
+	return j.history.options.Sharded && named && o.Stretch != nil && !o.Stretch.Contains(home)
 }
 
 func actionText(a api.Action) string {

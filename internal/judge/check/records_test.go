@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/truth"
 )
 
@@ -69,6 +70,27 @@ func TestANodeDownMayBecomeAControlDownOnlyWhileJustAProcessIsOut(t *testing.T) 
 		tc.change(&later)
 		w.observe(looked, []api.Alarm{later})
 		if r := w.checker(Options{}).Result(); (r.Broken[recordsAreKept] == 0) != tc.kept {
+			t.Errorf("%s: %s", name, r.Details())
+		}
+	}
+}
+
+func TestAListOfSomeSubregionsMayDropOnlyAnotherShardsAlarmAboutAProcess(t *testing.T) {
+	for name, tc := range map[string]struct {
+		id     string
+		asked  *roster.Span
+		broken int
+	}{
+		"it lies elsewhere":    {"control-down-6-1799122825", &roster.Span{Last: 3}, 0},
+		"it lies in the list":  {"control-down-2-1799122825", &roster.Span{Last: 3}, 1},
+		"the list is of all":   {"control-down-6-1799122825", nil, 1},
+		"its id names nothing": {"a", &roster.Span{Last: 3}, 1},
+	} {
+		w := new(world)
+		w.observe(start+minute, []api.Alarm{{ID: tc.id, Kind: api.ControlDown}})
+		w.observe(start+2*minute, nil)
+		w.observations[0].Stretch, w.observations[1].Stretch = tc.asked, tc.asked
+		if r := w.checker(Options{Network: Network{Sharded: true}}).Result(); r.Broken[recordsAreKept] != tc.broken {
 			t.Errorf("%s: %s", name, r.Details())
 		}
 	}
