@@ -775,6 +775,9 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Where processes run](placement.md)
 - [A standby takes over a lost shard](standby.md)
 - [Alarms as cells, in service](cells.md)
+- [Notices give an alarm's present state](notices.md)
+- [A roll call in an outage, and what a power cut can carry](roll-call.md)
+- [What an outage's gaps cost](gaps-in-an-outage.md)
 - [A desk for each district, and levees apart](districts.md)
 - [The map](map.md)
 - [The surge on many machines](surge-at-full-size.md)
