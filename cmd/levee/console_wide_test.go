@@ -133,15 +133,18 @@ func TestConsoleGoesToTheNearestServerAndNamesAShardOnItsStandby(t *testing.T) {
 	p.see("#trust", "3 of 3 subregions are complete")
 	p.lacks("#troubles", "standby")
 
-	// With every process that it knew to be nearby gone, only a gateway is left.
-	for control := range 6 {
+	// The shard loses its standby and both replicas.
+	for _, control := range []int{8, 0, 1} {
 		r.fault(fmt.Sprint("kill control ", control))
 	}
-	for shard := range 4 {
-		r.fault(fmt.Sprint("kill control ", 8+shard))
+	p.see("#trust", "0 of 3 subregions are complete")
+
+	// With every other control process gone too, only a gateway is left, and it has nobody to ask.
+	for _, control := range []int{2, 3, 4, 5, 9, 10, 11} {
+		r.fault(fmt.Sprint("kill control ", control))
 	}
 	p.see("#link", "from gateway")
-	p.see("#trust", "0 of 3 subregions are complete")
+	p.see("#trust", "Unknown", "reaches no control process")
 	r.fault("restart control 0")
 	p.see("#trust", "3 of 3 subregions are complete")
 }
