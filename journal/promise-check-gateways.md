@@ -33,6 +33,8 @@ The first runs were on `0f9dfd69`. Each fix has a test that fails without it.
 
 No drill had combined a restore with a standby, and no test had taken a backup from one. The first fault showed only once the second was fixed, and only because the drill then waited for the standby to sleep.
 
+Two lesser finds are [known issues](../docs/known-issues.md). An alarm whose clear is withdrawn can stand beside a second of its block, and the fault `cut` does nothing to a real gateway.
+
 Wrong guesses:
 
 - One more push seemed enough for the acknowledgement, since it then took 1.1 s. The next run took 5 s again.
@@ -48,7 +50,7 @@ Wrong guesses:
 ## What was not checked
 
 - Any size beyond eight small shards, a backhaul, or a flood more than a few minutes old.
-- A gateway that is cut from some shards and not from others. Gateways were only killed, paused and given wrong clocks.
+- A gateway that is cut off, from all shards or from some. Gateways were only killed, paused and given wrong clocks.
 - A district's own rules and webhook, breaks, `site=` in a list of machines, and maps. These have only their own tests.
 - A growth or a rekey while a standby is awake, and a backup from a standby that has yet to read a long history.
 - Whether the report names the seconds before a standby wakes.

@@ -83,6 +83,9 @@ def thief(r: Run) -> None:
             judged_again(r, n, did)
         if not turn:
             wipe_controls(r)
+    if any(a["id"] != did["cleared"] for a in open_alarms(r, "silence", 6)):  # By chance, a drowned sensor was last heard there.
+        issue = "an alarm whose clear is withdrawn stays apart from one that opened meanwhile"
+        r.known_issue(issue, "P53", "a block's troubles of one kind are one alarm", did["cleared"])
     r.operating = True
     r.finish(15)
 
