@@ -47,8 +47,23 @@ Wrong guesses:
 
 **`levee campaign --breaks --seed 3034`** failed on `0f9dfd69`, with a node that reached no sensor at the moment of the final check. Its subregion has six sensors that hardly move, and the node says so after 2.5 s without one. The same scenario passed with the check 5 s or 20 s later, and passes on `bfa86ed7`, where nothing was changed for it. So it is probably a fade of the radio, which [the manual allows](../docs/storage.md#noticing-a-cut). That is not proven: seven runs with no faults had no such moment.
 
+## The last runs
+
+On `070844bc`, with all four fixes, these broke no promise: `gateway-faults`, `no-gateway`, `gateway-misses-growth`, `standby-lost-disks`, `standby-second-shift`, `standby-backup`, `redrawn-districts` and `upgrade-wide`.
+The last still counts as failed, since the rules missed a doctored record. Its hidden gaps were from before the sensors' first readings, of which the truth has nothing.
+
+Twenty-five older drills ran on `bfa86ed7` or just after it, most at idle priority. Eighteen passed as they were. `quorums` needed a rule for an alarm with two ids, and `thief` showed one of the known issues.
+Five failed while the machine's load was about 300, and are not cleared by that alone:
+
+| Drill | What broke |
+|---|---|
+| `deep-control`, `operator`, `edited-rules` | Four queries timed out, a rekey was not confirmed in time, and a replica was unready once |
+| `unseen-floods` | `--watch` had not gone on by the end |
+| `resume` | Streams said `missed` where the drill allows none, and repeated old rows. The rules for a whole reader found no reading that was neither sent nor in `missed` |
+
 ## What was not checked
 
+- The other hundred or so drills, on this code.
 - Any size beyond eight small shards, a backhaul, or a flood more than a few minutes old.
 - A gateway that is cut off, from all shards or from some. Gateways were only killed, paused and given wrong clocks.
 - A district's own rules and webhook, breaks, `site=` in a list of machines, and maps. These have only their own tests.
