@@ -49,7 +49,7 @@ Wrong guesses:
 
 ## The last runs
 
-On `070844bc`, with all four fixes, these broke no promise: `gateway-faults`, `no-gateway`, `gateway-misses-growth`, `standby-lost-disks`, `standby-second-shift`, `standby-backup`, `redrawn-districts` and `upgrade-wide`.
+On `070844bc`, with all four fixes, these broke no promise: `gateway-faults`, `no-gateway`, `gateway-misses-growth`, `standby-lost-disks`, `standby-second-shift`, `standby-backup`, `standby-alone`, `redrawn-districts` and `upgrade-wide`.
 The last still counts as failed, since the rules missed a doctored record. Its hidden gaps were from before the sensors' first readings, of which the truth has nothing.
 
 Twenty-five older drills ran on `bfa86ed7` or just after it, most at idle priority. Eighteen passed as they were. `quorums` needed a rule for an alarm with two ids, and `thief` showed one of the known issues.
@@ -59,7 +59,7 @@ Five failed while the machine's load was about 300, and are not cleared by that 
 |---|---|
 | `deep-control`, `operator`, `edited-rules` | Four queries timed out, a rekey was not confirmed in time, and a replica was unready once |
 | `unseen-floods` | `--watch` had not gone on by the end |
-| `resume` | Streams said `missed` where the drill allows none, and repeated old rows. The rules for a whole reader found no reading that was neither sent nor in `missed` |
+| `resume` | Streams said `missed` where the drill allows none, and repeated old rows. The rules for a whole reader found no reading that was neither sent nor in `missed`. It passed on `070844bc` at normal priority. The other four were not run again |
 
 ## What was not checked
 

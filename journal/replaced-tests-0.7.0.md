@@ -83,6 +83,7 @@ Another model, which wrote none of it, read the changes since `cc330af6`. Where 
 | The checker's guards on needless and undetermined gaps pass over a lost shard until its takeover is due | Loosened, for at most 3 minutes of one shard, as its other figures were. Labels and rows are still checked |
 | The recorder with standbys and gateways; a `closed` under an alarm's other id | Narrow, and each excuse but the last is in its README. The report need not name the seconds before a standby woke |
 | The checker lets a list of some subregions drop another shard's alarm about a process | Given up with the mirrors, and narrow. The whole list and its own shard's must keep it, which is tested. It does not check that the alarm had closed |
+| The console's test wants "0 of 3" complete with its shard dead, and "Unknown" with every control process dead | As strict, by reading alone. The count is still asserted, and neither state can show `complete`. A gateway with nobody to ask refuses, as the drill `standby-alone` saw |
 
 **Not read:** the bodies of the deleted tests of hubs, mirrors, stories, ids, `ask_test.go` and `places_test.go`, beyond their names and a few samples; most new tests; the load generator's clients; the smaller changes in `cmd/levee`, `cli` and `ops`.
 No test now holds that a crowd's 1,000 reads leave a shard's link free for those on duty, only that one passes a viewer's. No real processes were run.
