@@ -784,6 +784,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Sealed backups](sealed-backups.md)
 - [Counting a late first sending as lost](late-first-sendings.md)
 - [Holding 0.7.0 against its promises in a deep flood](promise-check-0.7.0.md)
+- [Checking gateways, standbys, cells and districts](promise-check-gateways.md)
 - [Tests that 0.7.0 replaced, read a second time](replaced-tests-0.7.0.md)
 
 ## Measurements and the code's shape

@@ -22,7 +22,7 @@ One simulation of 36 minutes covered what a drill is too short for. Two shards w
 
 ## What broke
 
-The first runs were on `0f9dfd69`. Each fix has a test that fails without it.
+The first runs were on `cb7c1fed`. Each fix has a test that fails without it.
 
 | Fault | Cause | Fix |
 |---|---|---|
@@ -45,21 +45,21 @@ Wrong guesses:
 
 **A backup that names every subregion** has two causes. One was the third fault above. The other is right: while both replicas of any shard are out, they may have confirmed a revision that nobody else has. The runbook now says so. Which of the two was seen on 42 machines is not known.
 
-**`levee campaign --breaks --seed 3034`** failed on `0f9dfd69`, with a node that reached no sensor at the moment of the final check. Its subregion has six sensors that hardly move, and the node says so after 2.5 s without one. The same scenario passed with the check 5 s or 20 s later, and passes on `bfa86ed7`, where nothing was changed for it. So it is probably a fade of the radio, which [the manual allows](../docs/storage.md#noticing-a-cut). That is not proven: seven runs with no faults had no such moment.
+**`levee campaign --breaks --seed 3034`** failed on `cb7c1fed`, with a node that reached no sensor at the moment of the final check. Its subregion has six sensors that hardly move, and the node says so after 2.5 s without one. The same scenario passed with the check 5 s or 20 s later, and passes on `c20a64a0`, where nothing was changed for it. So it is probably a fade of the radio, which [the manual allows](../docs/storage.md#noticing-a-cut). That is not proven: seven runs with no faults had no such moment.
 
 ## The last runs
 
-On `070844bc`, with all four fixes, these broke no promise: `gateway-faults`, `no-gateway`, `gateway-misses-growth`, `standby-lost-disks`, `standby-second-shift`, `standby-backup`, `standby-alone`, `redrawn-districts` and `upgrade-wide`.
+On `af535a5a`, with all four fixes, these broke no promise: `gateway-faults`, `no-gateway`, `gateway-misses-growth`, `standby-lost-disks`, `standby-second-shift`, `standby-backup`, `standby-alone`, `redrawn-districts` and `upgrade-wide`.
 The last still counts as failed, since the rules missed a doctored record. Its hidden gaps were from before the sensors' first readings, of which the truth has nothing.
 
-Twenty-five older drills ran on `bfa86ed7` or just after it, most at idle priority. Eighteen passed as they were. `quorums` needed a rule for an alarm with two ids, and `thief` showed one of the known issues.
+Twenty-five older drills ran on `c20a64a0` or just after it, most at idle priority. Eighteen passed as they were. `quorums` needed a rule for an alarm with two ids, and `thief` showed one of the known issues.
 Five failed while the machine's load was about 300, and are not cleared by that alone:
 
 | Drill | What broke |
 |---|---|
 | `deep-control`, `operator`, `edited-rules` | Four queries timed out, a rekey was not confirmed in time, and a replica was unready once |
 | `unseen-floods` | `--watch` had not gone on by the end |
-| `resume` | Streams said `missed` where the drill allows none, and repeated old rows. The rules for a whole reader found no reading that was neither sent nor in `missed`. It passed on `070844bc` at normal priority. The other four were not run again |
+| `resume` | Streams said `missed` where the drill allows none, and repeated old rows. The rules for a whole reader found no reading that was neither sent nor in `missed`. It passed on `af535a5a` at normal priority. The other four were not run again |
 
 ## What was not checked
 

@@ -87,3 +87,6 @@ Another model, which wrote none of it, read the changes since `cc330af6`. Where 
 
 **Not read:** the bodies of the deleted tests of hubs, mirrors, stories, ids, `ask_test.go` and `places_test.go`, beyond their names and a few samples; most new tests; the load generator's clients; the smaller changes in `cmd/levee`, `cli` and `ops`.
 No test now holds that a crowd's 1,000 reads leave a shard's link free for those on duty, only that one passes a viewer's. No real processes were run.
+
+The recorder's rules that changed with its drills of gateways and standbys were read by someone else too, up to those of `judging/record.py`. Each excuse needs a fault that the design now covers in another way: a standby that may serve, or every gateway or replica being out.
+One is a loss: nothing now checks that a report names the ten seconds before a standby wakes.

@@ -15,7 +15,7 @@ The load's own process was 9 s behind then, since the crowd and the staff shared
 
 ## Four shards on 19 machines
 
-This was before gateways, standbys and cells: `ff87e402`, with the crowd apart, seed 20202, and no shard lost. Minutes 11 to 19 were measured. Control and storage machines had 3 cores, and the field 6. It cost 32 core-hours.
+This was before gateways, standbys and cells: `78312b10`, with the crowd apart, seed 20202, and no shard lost. Minutes 11 to 19 were measured. Control and storage machines had 3 cores, and the field 6. It cost 32 core-hours.
 
 **The flooded shards held, and no promise broke** in 1.1 million answers and 89,000 stream labels. 99.89% of readings were delivered by the watermark, where 0.6.0 had 67 to 75%.
 One guard was missed: 0.14% of healthy parts were `unavailable`. But three things overloaded control:
@@ -43,7 +43,7 @@ I wrote a second signal for the shedder, from how far the ledger is behind, and 
 
 ## A million sensors on 109 machines
 
-`surge` with 5,000 subregions and seed 20204 at `5b826ae1`, once, for its 27 minutes. That build had gateways, standbys, cells and districts. It cost 311 core-hours, of which about 70 went on gathering and checking.
+`surge` with 5,000 subregions and seed 20204 at `57b27a2a`, once, for its 27 minutes. That build had gateways, standbys, cells and districts. It cost 311 core-hours, of which about 70 went on gathering and checking.
 
 There were 50 control machines, 2 for standbys, 4 gateways and 27 for storage, with 4 cores each. 25 of 5 cores ran the field, the staff and the crowd, and one of 8 the national center. Subregions 65 to 1732 flooded, which touches nine shards.
 Traffic went through tunnels that used the machines' own cores. The simulator's lag was not read, so the run is not shown to be free of that. Its machines had 0.6 core idle or more at the median, even in the crowd.
