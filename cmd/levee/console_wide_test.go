@@ -56,7 +56,8 @@ func TestConsoleShowsANationByDistrict(t *testing.T) {
 		p.drawn(stroke)
 	}
 	logWork(p, "the nation")
-	if long := p.eval(`asked.filter(url => !/by=district|only=|parts=none|points=|limit=|readyz/.test(url))`); long != "" {
+	// The trend of the highest place is a series of one subregion.
+	if long := p.eval(`asked.filter(url => !/by=district|only=|parts=none|points=|limit=|readyz|series.*&subregions=\d+&/.test(url))`); long != "" {
 		t.Errorf("for the nation, the page asks for %s", long)
 	}
 

@@ -90,10 +90,13 @@ func TestAMapIsGivenAtTheStartAndRedrawnOnARunningNetwork(t *testing.T) {
 		return err == nil && json.Valid(reply.Body) && strings.Contains(string(reply.Body), `"place":"subregion 3 (Weir), protects Westwick, at 53.00045 N 6.00000 E"`)
 	})
 	eventually(t, "an event that says where the weir is", toldOfTheWeir.Load)
+	requireGDALReads(t, write("latest.geojson", levee(t, 5, "latest", "--format", "geojson", "--dir", r.dir)))
+
+	// The replicas may not have read that node's records since their restart. Until it is back, no list would then be whole.
+	r.fault("restart storage 3")
 	if said := listed(t, 0, "alarms", "--format", "geojson", "--dir", r.dir); !strings.Contains(said, `[[6.000000,53.000900],[6.000000,53.000000]]},"properties":{"record":"length"`) {
 		t.Error(said)
 	}
-	requireGDALReads(t, write("latest.geojson", levee(t, 5, "latest", "--format", "geojson", "--dir", r.dir)))
 }
 
 // requireGDALReads does nothing on a machine without GDAL. .ci/run installs it.
