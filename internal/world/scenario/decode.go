@@ -88,7 +88,7 @@ func (s setting) decodeScalar(target reflect.Value) error {
 	err := errors.New("not a scalar")
 	if _, scalar := s.value.(ast.ScalarNode); scalar {
 		switch kind := target.Kind(); {
-		case t == reflect.TypeFor[time.Duration]():
+		case target.Type() == reflect.TypeFor[time.Duration]():
 			value, err = ParseDuration(text)
 		case kind == reflect.String:
 			value, err = text, nil

@@ -47,6 +47,7 @@ func (s *Scenario) stretch(by float64) {
 	for i := range s.Values.Spikes {
 		scale(&s.Values.Spikes[i].At, &s.Values.Spikes[i].For)
 	}
+	s.Values.River.Stretch(scale)
 	for i := range s.Radio.Squalls {
 		scale(&s.Radio.Squalls[i].At, &s.Radio.Squalls[i].For)
 	}

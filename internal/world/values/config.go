@@ -25,6 +25,8 @@ type Config struct {
 	Spikes  []Spike `yaml:"spikes"`
 	// Replays take the place of Pressure or Moisture. Surges add to them.
 	Replays []Replay `yaml:"replays"`
+	// River moves the drawn pressures. Surges add to that too.
+	River River `yaml:"river,omitempty"`
 }
 
 // Normal is a normal distribution.
@@ -98,7 +100,7 @@ func (c *Config) Check(subregions int) error {
 			return err
 		}
 	}
-	return nil
+	return c.River.check()
 }
 
 func (s *Surge) check(subregions int) error {

@@ -25,6 +25,8 @@ type Source struct {
 	ground         []ground
 	boils          []Boil
 	spikes         []Spike
+	// bank is nil without a river.
+	bank *bank
 }
 
 // ground is what sets the values in one subregion.
@@ -57,6 +59,9 @@ func New(c Config, seed uint64, plan *roster.Plan) (*Source, error) {
 		noise: chance.From(seed, "values"), stagger: chance.From(seed, "stagger"), ground: make([]ground, n),
 		boils: c.Boils, spikes: c.Spikes,
 	}
+	if c.River.Flows() {
+		s.bank, s.normal[roster.Pressure].Spread = newBank(c.River, seed), c.River.noise()
+	}
 	for _, r := range c.Replays {
 		t, err := r.open()
 		if err != nil {
@@ -85,7 +90,7 @@ func (s *Source) addSurges(surges []*Surge) {
 			if share == 1 { // no lift takes all of a normal distribution over a limit, so the lowest few are raised to it
 				share, floor = 0.999, above+0.1
 			}
-			exceeded := s.normal[roster.Pressure].Mean - s.normal[roster.Pressure].Spread*quantile(share)
+			exceeded := s.normal[roster.Pressure].Mean - s.pressureSpread()*quantile(share)
 			if t := g.tapes[roster.Pressure]; t != nil && surge.At >= 0 {
 				exceeded = t.exceeded(share)
 			}
@@ -100,13 +105,37 @@ func (s *Source) addSurges(surges []*Surge) {
 	}
 }
 
+// pressureSpread returns that of the drawn pressures of all places at one time.
+func (s *Source) pressureSpread() float64 {
+	if s.bank == nil {
+		return s.normal[roster.Pressure].Spread
+	}
+	return math.Hypot(s.normal[roster.Pressure].Spread, s.bank.offset)
+}
+
+// RiverLevel returns what a gauge shows, in metres. It is the same all along the levee.
+func (s *Source) RiverLevel(t roster.Time) (metres float64, flows bool) {
+	if s.bank == nil {
+		return 0, false
+	}
+	return s.bank.river.Level(t.Sub(s.plan.Start) - s.past), true
+}
+
+// byRiver returns what a river adds to a drawn value.
+func (s *Source) byRiver(kind roster.Kind, x float64, elapsed time.Duration) float64 {
+	if kind == roster.Moisture {
+		return wetting * s.bank.lift(elapsed)
+	}
+	return s.bank.lift(elapsed) + s.bank.offsetAt(x)
+}
+
 // Probe is Measure in the form of a field.Probe.
 func (s *Source) Probe(slot roster.Slot, x, _ float64) (roster.Value, bool) {
 	return s.Measure(slot.Sensor, x, s.plan.TimeOf(slot))
 }
 
 // Measure returns what the sensor measures at x metres along the levee. False
-// means that it has no measurement. Drawn readings are independent of each
+// means that it has no measurement. Without a river, drawn readings are independent of each
 // other, so a protocol gains nothing by guessing one from the last.
 func (s *Source) Measure(id roster.SensorID, x float64, t roster.Time) (roster.Value, bool) {
 	elapsed, kind, g := t.Sub(s.plan.Start)-s.past, s.plan.Kind(id), &s.ground[s.plan.SubregionAt(x)]
@@ -116,6 +145,9 @@ func (s *Source) Measure(id roster.SensorID, x float64, t roster.Time) (roster.V
 	} else {
 		n := s.normal[kind]
 		v = n.Mean + n.Spread*quantile(s.noise.With(uint64(id)).With(uint64(elapsed+s.past)).Between(1e-12, 1-1e-12))
+		if s.bank != nil {
+			v += s.byRiver(kind, x, elapsed)
+		}
 	}
 	swells := g.swells
 	if elapsed < 0 {
