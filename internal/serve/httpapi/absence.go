@@ -118,7 +118,7 @@ func (s *Server) askAfterAbsence(answered func(roster.Time) bool) bool {
 			heard.Store(true)
 		}
 	})
-	if len(s.revisionSync.withEvery(ctx, s.peers.near())) == 0 {
+	if len(s.revisionSync.WithEvery(ctx, s.peers.Near())) == 0 {
 		heard.Store(true)
 	}
 	polling.Wait()

@@ -30,12 +30,12 @@ const confirmPatience = 5 * time.Second
 // readNote is readChange for an action that goes in an office log. The twin is enough to check its token
 // with, since the action is withdrawn if that proves to have been revoked.
 func (s *Server) readNote(c *call, limit int64, note any) (taken roster.Time, err error) {
-	return s.readChange(c, limit, note, slices.DeleteFunc(s.peers.twins(), s.sleeps))
+	return s.readChange(c, limit, note, slices.DeleteFunc(s.peers.Twins(), s.sleeps))
 }
 
 // readRevision is readChange for a revision, which must be numbered after those of every process.
 func (s *Server) readRevision(c *call, limit int64, note any) (taken roster.Time, err error) {
-	return s.readChange(c, limit, note, s.peers.others())
+	return s.readChange(c, limit, note, s.peers.Others())
 }
 
 // readChange dates an operator's request and reads its body. It makes sure that the date is right, and that
@@ -157,7 +157,7 @@ func actOnAlarm(what string) func(*Server, *call) error {
 		if !wellFormed || subregion >= s.Plan.Subregions() {
 			return noSuchAlarm(id)
 		}
-		done, err := shardAlarmAction.on(s, c, s.Plan.ShardOf(subregion), 2*s.peers.patience+confirmPatience, alarmAction{action, note.Shown, c.by, s.Now().Sub(came)})
+		done, err := shardAlarmAction.on(s, c, s.Plan.ShardOf(subregion), 2*s.peers.Patience+confirmPatience, alarmAction{action, note.Shown, c.by, s.Now().Sub(came)})
 		if err != nil {
 			return err
 		}
@@ -344,7 +344,7 @@ func actOnSensor(what string) func(*Server, *call) error {
 		}
 		in.By = c.by
 		home, _ := s.Plan.Home(in.Sensor)
-		logged, err := shardSensorAction.on(s, c, s.Plan.ShardOf(home), s.peers.patience+confirmPatience, in)
+		logged, err := shardSensorAction.on(s, c, s.Plan.ShardOf(home), s.peers.Patience+confirmPatience, in)
 		if err != nil {
 			return err
 		}

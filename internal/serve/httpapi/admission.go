@@ -122,17 +122,3 @@ func overloadProblem(r *admit.Refusal) *api.Problem {
 	p.Type = api.OverloadProblem
 	return p
 }
-
-// overloadIn returns the refusal, if any replica that was asked gave one for overload.
-func overloadIn(err error) *api.Problem {
-	if attempts, ok := err.(interface{ Unwrap() []error }); ok { //nolint:errorlint // errors.As would stop at the first problem
-		for _, err := range attempts.Unwrap() {
-			if p := overloadIn(err); p != nil {
-				return p
-			}
-		}
-	} else if p := asProblem(err); p != nil && p.Type == api.OverloadProblem {
-		return p
-	}
-	return nil
-}

@@ -227,7 +227,7 @@ func (s *Server) askForAlarms(c *call, ask shardCall[alarmsQuery, alarmsPage], s
 		q.Page, q.Had = pieceOf(q.Page, 0, nil), known[shard].stamp
 		return q
 	}
-	for _, sh := range ask.across(s, c, subregions, s.peers.patience, firstPiece) {
+	for _, sh := range ask.across(s, c, subregions, s.peers.Patience, firstPiece) {
 		q, page := queryFor(sh.Shard), sh.out
 		if sh.err != nil || !known[sh.Shard].fillIn(page.Entries) {
 			pages = append(pages, alarmsPage{recordDoubts: recordDoubts{Doubted: s.subregionsOf(sh.Shard)}, Entries: known[sh.Shard].matching(q)})
@@ -238,7 +238,7 @@ func (s *Server) askForAlarms(c *call, ask shardCall[alarmsQuery, alarmsPage], s
 				return nil, err
 			}
 			q.Page = pieceOf(wanted, had, page.More)
-			next, err := ask.from(s, c, sh.Shard, s.peers.patience, q)
+			next, err := ask.from(s, c, sh.Shard, s.peers.Patience, q)
 			if err != nil {
 				page.Doubted = s.subregionsOf(sh.Shard)
 				break

@@ -101,7 +101,7 @@ func TestCallsToAnotherShard(t *testing.T) {
 	defer other.Close()
 	w := newWorld(t, 0, func(o *Options) { o.Controls = slices.Repeat([]string{other.URL}, 4) })
 	s, c, failures := w.servers[0], callWith(t.Context(), plenty), new(counter)
-	s.peers.failures = failures
+	s.peers.Failures = failures
 
 	for name, want := range map[string]int{"missing": http.StatusNotFound, "broken": http.StatusServiceUnavailable, "empty": http.StatusServiceUnavailable} {
 		if _, err := (shardCall[int, int]{name: name}).on(s, c, 1, time.Minute, 0); statusOf(err) != want {

@@ -31,11 +31,11 @@ var shardAttended = shardCall[struct{}, []api.Interval]{"attended", func(s *Serv
 
 // watchesOver asks every replica of the subregions' shards when it was there.
 func (s *Server) watchesOver(c *call, subregions []int) []handover.Watch {
-	ctx, cancel := context.WithTimeout(c.Context(), s.peers.patience)
+	ctx, cancel := context.WithTimeout(c.Context(), s.peers.Patience)
 	defer cancel()
 	var asking sync.WaitGroup
 	var watches []handover.Watch
-	others, states := s.peers.others(), s.peers.states.all()
+	others, states := s.peers.Others(), s.peers.States.All()
 	for _, sh := range query.Split(s.Plan, subregions) {
 		replicas, former := s.onDuty(sh.Shard)
 		w := handover.Watch{Subregions: sh.Subregions, Replicas: make([]handover.Attendance, len(replicas)), Removed: former}
@@ -46,7 +46,7 @@ func (s *Server) watchesOver(c *call, subregions []int) []handover.Watch {
 				r.Spells, r.Answered = s.Node.Attended(), true
 			case slices.Contains(others, index) && states[index].State != api.ControlIsDown:
 				asking.Go(func() {
-					r.Answered = s.peers.askProcess(ctx, index, shardAttended.path(c.client), struct{}{}, &r.Spells) == nil
+					r.Answered = s.peers.AskProcess(ctx, index, shardAttended.path(c.client), struct{}{}, &r.Spells) == nil
 				})
 			}
 		}

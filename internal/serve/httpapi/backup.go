@@ -16,6 +16,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/platform/disk/transfer"
+	"example.com/levee/internal/serve/peer"
 	"example.com/levee/internal/shard/control"
 )
 
@@ -66,7 +67,7 @@ func (s *Server) sendStore(c *call, pack func(archive *tar.Writer, dir string) e
 	s.Node.BeginBackup(s.Now())
 	keeping, cancel := context.WithTimeout(c.Context(), backupPatience+time.Second)
 	defer cancel()
-	lacksRevisions := s.mayLackRevisions(c.Context(), s.revisionSync.withAll(c.Context()))
+	lacksRevisions := s.mayLackRevisions(c.Context(), s.revisionSync.WithAll(c.Context()))
 	pending, err := s.catchUpForBackup(c.Context())
 	if err != nil {
 		return err
@@ -117,14 +118,14 @@ func (s *Server) mayLackRevisions(ctx context.Context, unreached []int) bool {
 	if slices.ContainsFunc(unreached, partnersUnreached) || partnersUnreached(s.Index) && s.Node.MayHaveLostRevisions() {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.peers.patience)
+	ctx, cancel := context.WithTimeout(ctx, s.peers.Patience)
 	defer cancel()
 	var refilled atomic.Bool
 	var asking sync.WaitGroup
-	for _, index := range s.peers.othersThat(partnersUnreached) {
+	for _, index := range s.peers.OthersThat(partnersUnreached) {
 		asking.Go(func() {
-			reply, err := s.peers.clients().of(index).Do(ctx, http.MethodGet, "/readyz", nil)
-			if err != nil || reply.Header.Get(refilledHeader) != "" {
+			reply, err := s.peers.Client(index).Do(ctx, http.MethodGet, "/readyz", nil)
+			if err != nil || reply.Header.Get(peer.RefilledHeader) != "" {
 				refilled.Store(true)
 			}
 		})

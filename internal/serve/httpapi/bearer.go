@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/peer"
 )
 
 // bearer is who sent a request, as its token shows.
@@ -145,16 +146,10 @@ type peerTokens struct {
 // maxOpened is far more than honest processes need.
 const maxOpened = 4096
 
-// peerTokenEpoch rises whenever a control process or a gateway is rekeyed, since whoever captured that
-// process has seen the others' tokens.
-func peerTokenEpoch(state *revision.State) int {
-	return state.Epoch(string(message.Control)) + state.Epoch(string(message.Gateway)) - int(state.Era) // each counts the era
-}
-
 func (p *peerTokens) good(plan *roster.Plan, state *revision.State, token string) bool {
 	permit, found := p.open(token)
 	member := permit.Who.Role == message.Gateway || permit.Who.Role == message.Control && !removed(state.Plan(plan), permit.Who.Index)
-	return found && member && permit.Generation >= state.Generation(permit.Who.Process()) && permit.Epoch >= peerTokenEpoch(state)
+	return found && member && permit.Generation >= state.Generation(permit.Who.Process()) && permit.Epoch >= peer.TokenEpoch(state)
 }
 
 // removed is false for a number that the plan has never had. That process has been added, and brings the news.

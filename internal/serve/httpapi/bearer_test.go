@@ -239,7 +239,7 @@ func TestAProcessThatWasPausedAsksTheOthersBeforeItTakesAToken(t *testing.T) {
 			}
 			w.grantAt(0, "dana", "her-secret")
 			w.grantAt(0, "eve", "stolen")
-			if _, err := w.servers[0].revisionSync.with(t.Context(), 1); err != nil {
+			if _, err := w.servers[0].revisionSync.With(t.Context(), 1); err != nil {
 				t.Fatal(err)
 			}
 			w.revokeAt(1, "eve")

@@ -37,7 +37,7 @@ func (s *Server) showCertificate(first *tls.Certificate) func(*tls.ClientHelloIn
 // watchCertificates keeps the alarms about the API's certificate and the webhook's, until ctx ends.
 func (s *Server) watchCertificates(ctx context.Context) {
 	for {
-		now, self := s.trueTime(), fmt.Sprint("control ", s.Index)
+		now, self := s.webhook.TrueTime(), fmt.Sprint("control ", s.Index)
 		var own alarm.Finding
 		if shown := s.certificate.Load(); shown == s.OwnCertificate && s.CertificateUnread {
 			own = alarm.Finding{Extent: alarm.Extent{Level: alarm.LevelDown}, Reason: fmt.Sprintf(
@@ -47,7 +47,7 @@ func (s *Server) watchCertificates(ctx context.Context) {
 		}
 		s.Node.SawCertificate(s.Now(), "api", own)
 		var receivers alarm.Finding
-		if shown, known := s.receiversCertificate(); known {
+		if shown, known := s.webhook.ReceiversCertificate(); known {
 			receivers = judgeCertificate(now, shown, "The certificate that a webhook's receiver shows "+self, "no alarm can be posted")
 			s.Node.SawCertificate(s.Now(), "webhook", receivers)
 		}

@@ -17,11 +17,11 @@ import (
 // token is judged by that, and a revision is numbered after theirs. If none of them answers, it asks over its links.
 // A process that reaches no other cannot know that a token is good, and could not put the change on a second disk.
 func (s *Server) authorize(c *call, others []int) error {
-	ended := s.revisionSync.withEach(c.Context(), s.peers.states.notDown(others))
+	ended := s.revisionSync.WithEach(c.Context(), s.peers.States.NotDown(others))
 	heard := slices.ContainsFunc(slices.Collect(maps.Values(ended)), toldRevisions)
 	if !heard {
 		answered := s.Node.Poll(s.Now())
-		heard = s.until(c.Context(), s.peers.patience+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) })
+		heard = s.until(c.Context(), s.peers.Patience+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) })
 	}
 	if err := s.checkAgain(c); err != nil || heard {
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/serve/peer"
 	linkend "example.com/levee/internal/shard/outlet"
 )
 
@@ -33,7 +34,7 @@ func (c *call) markDoubtful(why api.Doubts) {
 func (s *Server) markIfBehind(c *call, r route) {
 	name, betweenShards := strings.CutPrefix(r.path, shardPrefix)
 	public := r.method == http.MethodGet && strings.HasPrefix(r.path, "/v1/") && !r.labelled() || r.path == consoleStatusPath
-	if (public || betweenShards && !slices.Contains(shardOrders, name)) && s.Node.Limping() {
+	if (public || betweenShards && !slices.Contains(peer.Orders, name)) && s.Node.Limping() {
 		c.markDoubtful(0)
 	}
 	if !public && (!betweenShards || !slices.Contains(shardLists, name)) {
@@ -77,7 +78,7 @@ func (s *Server) mayLack(c *call, unreachable []int) []int {
 // knowsTokens reads the clock first, since that is how a process finds that it has been paused.
 func (s *Server) knowsTokens() bool {
 	if s.isGateway() {
-		return s.absences.heard.Load() >= s.absent() && s.view.reachesShard.Load()
+		return s.absences.heard.Load() >= s.absent() && s.view.ReachesShard()
 	}
 	s.Node.Clock(s.Now())
 	return s.knowsRevisions() && len(s.presentDoubts()) == 0

@@ -79,7 +79,7 @@ var shardJudged = shardCall[judgedQuery, []control.Judged]{"judged", func(s *Ser
 
 // judgedIn asks each shard how far it has judged a window.
 func (s *Server) judgedIn(c *call, subregions []int, w api.Window) (judged []control.Judged, unanswered []int) {
-	shares, unanswered := shardJudged.acrossNoting(s, c, subregions, s.peers.patience, func(some []int) judgedQuery {
+	shares, unanswered := shardJudged.acrossNoting(s, c, subregions, s.peers.Patience, func(some []int) judgedQuery {
 		return judgedQuery{some, roster.TimeOf(w.From.UTC()), roster.TimeOf(w.To.UTC())}
 	})
 	for _, sh := range shares {

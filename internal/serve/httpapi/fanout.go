@@ -19,7 +19,7 @@ const slowestSplit = 100
 
 // joiner returns what answers a call's query, of some cost, from its shards.
 func (s *Server) joiner(c *call, cost time.Duration) *join.Joiner {
-	return &join.Joiner{Front: front{s, c}, Plan: s.Plan, Places: &s.places, Client: c.asker(), Patience: s.peers.patience + slowestSplit*cost}
+	return &join.Joiner{Front: front{s, c}, Plan: s.Plan, Places: &s.places, Client: c.asker(), Patience: s.peers.Patience + slowestSplit*cost}
 }
 
 // asker returns the call's client as a shard is told of it.
@@ -80,17 +80,17 @@ func (f front) Hold(a *api.Answer, rows *excerpt.List, more int64) error {
 func (s *Server) askShards(ctx context.Context, c *call, r *gateway.Request) (*gateway.Result, error) {
 	defer c.pulse.keepBeating()()
 	result, err := s.fan.Ask(ctx, r)
-	if err != nil || r.Patience < s.peers.patience {
+	if err != nil || r.Patience < s.peers.Patience {
 		return result, err
 	}
 	for i := range result.Replies {
 		reply := &result.Replies[i]
-		if reply.Took > s.peers.patience/4+reply.RoundTrip {
+		if reply.Took > s.peers.Patience/4+reply.RoundTrip {
 			s.slowShards.note(reply.Shard)
 		}
 		switch {
 		case reply.Outcome != gateway.Answered:
-			s.peers.failures.Inc()
+			s.peers.Failures.Inc()
 		case reply.MissedReplica && reply.Shard != s.shard:
 			c.doubtedShards = append(slices.Clip(c.doubtedShards), reply.Shard)
 		}

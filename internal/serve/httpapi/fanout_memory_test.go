@@ -49,7 +49,7 @@ func askingShards(t *testing.T, gate *admit.Gate, others ...question) (ask func(
 		q.Subregions = append(q.Subregions, 2*(i+1))
 	}
 	s := w.servers[0]
-	s.peers.patience = time.Minute
+	s.peers.Patience = time.Minute
 	return func() (*api.Answer, error) {
 		c := callAt(gate, httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
 		defer c.permit.Leave()

@@ -20,6 +20,7 @@ import (
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/problems"
 )
 
 // tapped is a world in which the calls between control processes are counted, and their replies can be held up.
@@ -52,7 +53,7 @@ func newTapped(t *testing.T, shards int) *tapped {
 	}
 	w.world = newWorldOf(t, shards, settled, func(o *Options) { o.Controls = urls })
 	for control, s := range w.servers {
-		s.peers.patience, s.lists.mostWait = time.Minute, time.Hour
+		s.peers.Patience, s.lists.mostWait = time.Minute, time.Hour
 		for kind, answer := range s.questions {
 			s.questions[kind] = w.tap(endpoint{control, shardPrefix + kind}, answer)
 		}
@@ -236,7 +237,7 @@ func TestASettingIsTakenUpInPlace(t *testing.T) {
 	if err := s.Node.Revisions.Revise(rootKey, nil, revision.Change{Amend: &amendment}); err != nil {
 		t.Fatal(err)
 	}
-	if got := must(w.client(0).Settings(t.Context())); got.Edition != 1 || got.Retention != api.Duration(time.Minute) || s.webhookAddress.current() != "https://example.com/hook" {
+	if got := must(w.client(0).Settings(t.Context())); got.Edition != 1 || got.Retention != api.Duration(time.Minute) || s.webhook.Address() != "https://example.com/hook" {
 		t.Errorf("the settings are %+v", got)
 	}
 	if reply, body := w.request(http.MethodGet, "/v1/readings?kind=pressure&last=40s&subregions=Sluice", operatorToken, ""); reply.Header.Get(api.LabelHeader) != string(api.Complete) {
@@ -260,11 +261,11 @@ func TestAnOverloadedShardCostsOnlyItsOwnPartsWhileItIsOneOfAFew(t *testing.T) {
 	if a := must(c.Query(t.Context(), alarming(0, 7))); a.Subregions[7].Label != api.Unavailable || !reflect.DeepEqual(a.Readings, w.produced(alarming(0, 5))) {
 		t.Errorf("with one of four: %+v", a.Subregions)
 	}
-	if _, err := c.Query(t.Context(), alarming(4, 7)); overloadIn(err) == nil {
+	if _, err := c.Query(t.Context(), alarming(4, 7)); problems.OverloadIn(err) == nil {
 		t.Errorf("with one of two: %v", err)
 	}
 	w.servers[2].gate = gateOf(0, plenty)
-	if _, err := c.Query(t.Context(), alarming(0, 7)); overloadIn(err) == nil {
+	if _, err := c.Query(t.Context(), alarming(0, 7)); problems.OverloadIn(err) == nil {
 		t.Errorf("with two of four: %v", err)
 	}
 }

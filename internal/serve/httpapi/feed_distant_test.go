@@ -11,6 +11,7 @@ import (
 	"example.com/levee/internal/gateway"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/serve/frames"
+	"example.com/levee/internal/serve/peer"
 )
 
 // distantShard is a second from its storage nodes.
@@ -37,7 +38,7 @@ func TestAStreamsRoundMayWaitForAnotherShardsDistantNode(t *testing.T) {
 	collectNoting(s, callWith(t.Context(), plenty), shardMaintenance, []int{7})
 
 	// Only after a slow call may a round take as long as a query waits for that shard.
-	longest := s.peers.patience + storageTrips*time.Second - w.plan.Deadline
+	longest := s.peers.Patience + peer.StorageTrips*time.Second - w.plan.Deadline
 	f, distant := &feed{feeds: s.feeds}, subregions-1
 	for _, c := range []struct {
 		subregion int

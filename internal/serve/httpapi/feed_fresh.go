@@ -7,6 +7,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/peer"
 )
 
 // A label is only as good as it is recent. So one that was held up in this process is not made, and one that
@@ -32,7 +33,7 @@ func (f *feed) checkFresh(a *api.Answer) error {
 // freshFor returns how much longer a round's answer may be given a label. That is negative if it is too old already.
 func (s *Server) freshFor(a *api.Answer) time.Duration {
 	trip := s.fan.RoundTrip()
-	longest := s.peers.patience + storageTrips*trip
+	longest := s.peers.Patience + peer.StorageTrips*trip
 	wait, shard := s.Plan.Deadline+2*s.own.RoundTrip(), s.shard
 	for _, p := range a.Subregions {
 		if of := s.Plan.ShardOf(p.Subregion); of != shard && of != s.shard {
@@ -50,7 +51,7 @@ func (s *Server) ageOf(a *api.Answer) time.Duration { return s.Now().Sub(query.I
 // staleAt returns the time after which the label of a round's answer may no longer be written.
 func (s *Server) staleAt(a *api.Answer) time.Time {
 	// The second is the longer only if the network's deadline has been raised.
-	life := max(api.LabelPatience-sendingTime, s.peers.patience+mostHeldUp) + tripsAllowed*s.distance()
+	life := max(api.LabelPatience-sendingTime, s.peers.Patience+mostHeldUp) + tripsAllowed*s.distance()
 	return time.Now().Add(min(s.freshFor(a)+sendingTime, life-s.ageOf(a)))
 }
 

@@ -11,6 +11,7 @@ import (
 	"example.com/levee/internal/ledger/resume"
 	"example.com/levee/internal/ledger/sheet"
 	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/problems"
 )
 
 // round is one evaluation of the feed's query. It is an ordinary query with probes of its own, but that its rows come as sheets.
@@ -136,7 +137,7 @@ func (f *feed) finish(r round) error {
 	if err != nil {
 		_, refused := errors.AsType[*admit.Refusal](err)
 		// Overload only costs labels. Ending the feed would have all its readers ask for whole answers.
-		if (refused || overloadIn(err) != nil) && f.labelled {
+		if (refused || problems.OverloadIn(err) != nil) && f.labelled {
 			s.refusals.last.Store(new(time.Now()))
 			return f.holdMemory()
 		}

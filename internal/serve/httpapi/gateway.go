@@ -10,23 +10,18 @@ import (
 	"example.com/levee/internal/ledger/resume"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/peer"
 )
 
 // A gateway is a Server with no Node. It gathers the reads that span shards, so that no control process has to, and passes
 // every other request on to a shard with the client's own token. So it decides nothing, and confirms nothing.
-
-// noShard is a gateway's shard.
-const noShard = -1
-
-// gatewayIndex returns what stands for a gateway among the indexes of control processes. It is negative, and its own inverse.
-func gatewayIndex(number int) int { return -1 - number }
 
 func (s *Server) isGateway() bool { return s.Node == nil }
 
 // addr names the process.
 func (s *Server) addr() message.Addr {
 	if s.isGateway() {
-		return message.GatewayAddr(gatewayIndex(s.Index))
+		return message.GatewayAddr(peer.GatewayIndex(s.Index))
 	}
 	return message.ControlAddr(s.Index)
 }
@@ -88,7 +83,7 @@ func (s *Server) dispatchAtGateway(r route, c *call) (err error) {
 		return s.keptListAtGateway(c)
 	case c.isGathered():
 		// While every shard is still catching up, one may have a flood to show.
-		if c.date, err = s.checkedNow(); err != nil && (!servedInSlowStart[r.path] || s.view.clockAhead.Load() != 0) {
+		if c.date, err = s.checkedNow(); err != nil && (!servedInSlowStart[r.path] || s.view.ClockAhead() != 0) {
 			return err
 		} else if err != nil {
 			c.markDoubtful(api.CutOff)
@@ -110,11 +105,11 @@ func (s *Server) servers(c *call) error {
 	}
 	list := api.Servers{ShardSize: s.Plan.ShardSize, Replicas: s.Plan.Replicas, Control: []string{}, Standbys: []string{}, Gateways: []string{}}
 	for _, index := range s.Plan.ActiveControls() {
-		list.Control = append(list.Control, s.peers.addressOf(index))
+		list.Control = append(list.Control, s.peers.AddressOf(index))
 	}
 	for _, index := range s.Plan.Standbys() {
-		list.Standbys = append(list.Standbys, s.peers.addressOf(index))
+		list.Standbys = append(list.Standbys, s.peers.AddressOf(index))
 	}
-	list.Gateways = append(list.Gateways, s.peers.clients().config.Gateways...)
+	list.Gateways = append(list.Gateways, s.peers.Gateways()...)
 	return c.writeJSON(http.StatusOK, &list)
 }

@@ -43,7 +43,7 @@ func (s *Server) findKept(c *call, ids []string) map[string]keptAt {
 		return nil
 	}
 	defer seat.Leave()
-	for _, sh := range shardKept.across(s, c, api.Span(0, s.Plan.Subregions()-1), s.peers.patience, func([]int) []string { return ids }) {
+	for _, sh := range shardKept.across(s, c, api.Span(0, s.Plan.Subregions()-1), s.peers.Patience, func([]int) []string { return ids }) {
 		for _, k := range sh.out {
 			if earlier, seen := found[k.ID]; !seen || kept.Better(k, earlier.Kept) {
 				found[k.ID] = keptAt{k, sh.Shard, sh.doubted}

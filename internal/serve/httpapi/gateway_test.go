@@ -17,6 +17,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/peer"
 )
 
 // nation is a wide world with two gateways.
@@ -124,7 +125,7 @@ func TestAGatewayAnswersEveryRouteAsAControlProcessDoes(t *testing.T) {
 	}
 	params["/v1/latest"], params[consoleStatusPath] = "kind=pressure", "only=own"
 	for _, r := range slices.Concat(routes, privateRoutes) {
-		if strings.HasSuffix(r.path, "/stream") || strings.HasSuffix(r.path, "/profile") || slices.Contains([]string{exchangePath, surveyPath, reissuesPath}, r.path) {
+		if strings.HasSuffix(r.path, "/stream") || strings.HasSuffix(r.path, "/profile") || slices.Contains([]string{exchangePath, surveyPath, peer.ReissuesPath}, r.path) {
 			continue // these have no end, or are for other processes
 		}
 		path := strings.NewReplacer("/alarms/{id}", "/alarms/"+shown.ID, "/kept/{id}", "/kept/"+unknownKept, "{id}", "99999", "{name}", "nobody").Replace(r.path)
@@ -312,7 +313,7 @@ func TestADeadGatewayHasAnAlarmUntilItIsBack(t *testing.T) {
 	w := newNation(t, 5)
 	w.hurry.Store(int64(3 * time.Millisecond))
 	inBackground(t, w.servers[2].watchControls)
-	alarmed := func() bool { return slices.Contains(w.servers[2].alarmedControls(), "gateway 1") }
+	alarmed := func() bool { return slices.Contains(w.servers[2].watch.Alarmed(), "gateway 1") }
 	w.killGateway(1)
 	w.eventually("it has an alarm", alarmed)
 	if list := must(w.viaGateway(0, viewerToken).AlarmsByDistrict(t.Context(), 5)); !slices.ContainsFunc(list.Alarms, func(a api.Alarm) bool {

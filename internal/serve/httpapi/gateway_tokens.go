@@ -7,11 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/levee/client"
 	"example.com/levee/internal/gateway"
-	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/message"
-	"example.com/levee/internal/proto/revision"
 )
 
 // A gateway judges tokens by its own copy of the revisions. The process that makes a revision gives it to every gateway
@@ -43,7 +40,7 @@ func (s *Server) checkAtGateway(c *call) error {
 // process asks those nearby, and a gateway the fittest few.
 func (s *Server) vouched(ctx context.Context) bool {
 	if !s.isGateway() {
-		return s.revisionSync.vouchedBy(ctx, s.peers.near())
+		return s.revisionSync.VouchedBy(ctx, s.peers.Near())
 	}
 	states := slices.DeleteFunc(s.fan.Reach().States, func(state gateway.State) bool { return !state.Heard || state.Rank >= message.Asleep })
 	slices.SortStableFunc(states, func(a, b gateway.State) int { return cmp.Compare(a.Rank, b.Rank) })
@@ -51,13 +48,11 @@ func (s *Server) vouched(ctx context.Context) bool {
 	for _, state := range states[:min(witnesses, len(states))] {
 		fittest = append(fittest, state.Control)
 	}
-	return s.revisionSync.vouchedBy(ctx, fittest)
+	return s.revisionSync.VouchedBy(ctx, fittest)
 }
 
 // A process whose pass is from before a rekey is refused, and a gateway has no other link by which to hear of the rekey.
 // So such a pass is still good for one thing: to be told the rekeys and moves.
-
-const reissuesPath = shardPrefix + "reissues"
 
 // tellReissues serves a gateway whose own keys are still good.
 func (s *Server) tellReissues(c *call) error {
@@ -67,34 +62,4 @@ func (s *Server) tellReissues(c *call) error {
 		return c.unauthorized()
 	}
 	return c.writeJSON(http.StatusOK, state.Reissues())
-}
-
-// seekReissues asks the control processes in turn while the gateway reaches none, until ctx ends.
-func (s *Server) seekReissues(ctx context.Context) {
-	for turn, all := 0, s.peers.others(); ; turn++ {
-		select {
-		case <-ctx.Done():
-			return
-		case <-bell.Next(askReplicaEvery):
-		}
-		if !s.view.reachesShard.Load() {
-			s.askForReissues(ctx, all[turn%len(all)])
-		}
-	}
-}
-
-func (s *Server) askForReissues(ctx context.Context, index int) {
-	ctx, cancel := context.WithTimeout(ctx, s.peers.patience)
-	defer cancel()
-	var reissues []revision.Signed
-	reply, err := s.peers.clients().of(index).Do(ctx, http.MethodGet, reissuesPath, nil)
-	if err == nil {
-		err = client.Decode(reply.Body, &reissues)
-	}
-	if err == nil {
-		err = s.revisionSync.add(reissues)
-	}
-	if err != nil {
-		s.Log.Debug("cannot learn of rekeys", "from", index, "error", err)
-	}
 }

@@ -110,7 +110,7 @@ func (s *Server) awaitLatest() (read func() []api.Trend) {
 			return func() []api.Trend {
 				return s.gaugeTrends(pending, q, now)
 			}
-		case <-time.After(s.peers.patience + confirmPatience):
+		case <-time.After(s.peers.Patience + confirmPatience):
 		}
 	}
 	return func() []api.Trend {

@@ -111,7 +111,7 @@ func TestGaugesShowADeadShardThatHasNoAlarm(t *testing.T) {
 	w := newWorld(t, settled)
 	for _, c := range w.plan.ReplicasOf(1) {
 		w.kill(c)
-		w.servers[0].peers.check(t.Context(), c)
+		w.servers[0].peers.Check(t.Context(), c)
 	}
 	_, body := w.request("GET", "/metrics", viewerToken, "")
 	for _, line := range []string{"\nlevee_controls_out 2\n", "\nlevee_subregions 8\n"} {

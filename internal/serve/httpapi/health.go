@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/serve/peer"
 )
 
 func (s *Server) notReady() error {
@@ -57,12 +58,12 @@ func (s *Server) describeReadiness(h http.Header) error {
 	if err := s.unready(); err != nil {
 		return err
 	}
-	h.Set(startHeader, s.peers.states.ownStart)
+	h.Set(peer.StartHeader, s.peers.States.OwnStart)
 	if troubles := s.ownVitals().Troubles; troubles != 0 {
-		h.Set(troublesHeader, strconv.Itoa(int(troubles)))
+		h.Set(peer.TroublesHeader, strconv.Itoa(int(troubles)))
 	}
 	if !s.isGateway() && s.Node.MayHaveLostRevisions() {
-		h.Set(refilledHeader, "true")
+		h.Set(peer.RefilledHeader, "true")
 	}
 	return nil
 }

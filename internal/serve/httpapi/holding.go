@@ -14,7 +14,7 @@ import (
 
 // shardsLacking returns those that do not hold a state's revisions. It takes the processes that have not saved them.
 func (s *Server) shardsLacking(c *call, state *revision.State, unreached []int) (lacking []int) {
-	saved := append(without(s.peers.others(), unreached), s.Index)
+	saved := append(without(s.peers.Others(), unreached), s.Index)
 	held := make([]bool, s.Plan.Shards())
 	var asking sync.WaitGroup
 	for shard := range held {
@@ -47,9 +47,9 @@ func (s *Server) storedAround(c *call, index int, state *revision.State) (stored
 	if index == s.Index {
 		return s.awaitMostStorage(c.Context(), state)
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), s.peers.patience+confirmPatience)
+	ctx, cancel := context.WithTimeout(c.Context(), s.peers.Patience+confirmPatience)
 	defer cancel()
-	return s.peers.askProcess(ctx, index, storedPath, state.IDs(), &stored) == nil && stored
+	return s.peers.AskProcess(ctx, index, storedPath, state.IDs(), &stored) == nil && stored
 }
 
 const storedPath = shardPrefix + "stored"

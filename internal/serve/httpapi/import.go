@@ -31,7 +31,7 @@ func (s *Server) importSalvage(c *call) error {
 	if err := c.readJSON(salvage.MaxPart, &part); err != nil {
 		return err
 	}
-	if err := s.authorize(c, s.peers.others()); err != nil {
+	if err := s.authorize(c, s.peers.Others()); err != nil {
 		return err
 	}
 	segments, reply, err := salvage.Sifter{Plan: s.Plan.InForce(), Authority: s.Authority, Revisions: s.Node.Revisions, Now: s.Now()}.Sift(part)
@@ -46,7 +46,7 @@ func (s *Server) importSalvage(c *call) error {
 		if own == nil {
 			continue
 		}
-		taken, err := shardImport.on(s, c, shard, s.peers.patience+confirmPatience, codec.Encode(own))
+		taken, err := shardImport.on(s, c, shard, s.peers.Patience+confirmPatience, codec.Encode(own))
 		if err != nil {
 			return err
 		}

@@ -60,10 +60,10 @@ func (h keeperHost) Put(r kept.Record, file bool) {
 }
 
 func (h keeperHost) Ask(ctx context.Context, peer int, r keeper.Request) (reply keeper.Reply, err error) {
-	if !slices.Contains(h.s.peers.others(), peer) {
+	if !slices.Contains(h.s.peers.Others(), peer) {
 		return reply, problem(http.StatusNotFound, "the address of control %d is not known", peer)
 	}
-	err = h.s.peers.askProcess(ctx, peer, keptPath, r, &reply)
+	err = h.s.peers.AskProcess(ctx, peer, keptPath, r, &reply)
 	return reply, err
 }
 
@@ -76,10 +76,10 @@ func (h keeperHost) Circles(shards []int) (indexes []int, all bool) {
 	for _, shard := range shards {
 		circles[circleOf(plan, shard)] = true
 	}
-	return h.fittest(h.s.peers.othersThat(func(index int) bool { return circles[circleOf(plan, plan.Serves(index))] }))
+	return h.fittest(h.s.peers.OthersThat(func(index int) bool { return circles[circleOf(plan, plan.Serves(index))] }))
 }
 
-func (h keeperHost) Others() (indexes []int, all bool) { return h.fittest(h.s.peers.others()) }
+func (h keeperHost) Others() (indexes []int, all bool) { return h.fittest(h.s.peers.Others()) }
 
 func (h keeperHost) ShardsOf(id string) []int {
 	at, err := kept.TimeOf(id)
@@ -93,7 +93,7 @@ func (h keeperHost) ShardsOf(id string) []int {
 func (h keeperHost) fittest(others []int) (indexes []int, all bool) {
 	s := h.s
 	others = slices.DeleteFunc(others, s.sleeps)
-	indexes, states := s.peers.states.notDown(others), s.peers.states.all()
+	indexes, states := s.peers.States.NotDown(others), s.peers.States.All()
 	distance := func(i int) int {
 		d := (i - s.Index + len(states)) % len(states)
 		if s.Plan.Serves(i) != s.shard {

@@ -13,7 +13,7 @@ import (
 // describeKept says what there is under some ids.
 func (s *Server) describeKept(c *call, ids []string) (all []api.Kept, sure bool) {
 	c.permit.Rest()
-	ctx, cancel := context.WithTimeout(c.Context(), s.peers.patience)
+	ctx, cancel := context.WithTimeout(c.Context(), s.peers.Patience)
 	defer cancel()
 	return s.keeper.Describe(ctx, ids)
 }
@@ -66,7 +66,7 @@ func (s *Server) keptAnswer(c *call) error {
 	if _, err := kept.TimeOf(id); err != nil {
 		return badRequest(err)
 	}
-	record, about, sure := s.keeper.Await(c.Context(), id, s.peers.patience)
+	record, about, sure := s.keeper.Await(c.Context(), id, s.peers.Patience)
 	if err := c.permit.Work(c.Context()); err != nil {
 		return err
 	}

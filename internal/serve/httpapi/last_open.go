@@ -9,6 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/peer"
 )
 
 // A server remembers the open alarms of the shards that it watches, as they were a second ago. If a shard dies in a
@@ -63,7 +64,7 @@ func (s *Server) followOpenAlarms(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(askReplicaEvery):
+		case <-time.After(peer.AskReplicaEvery):
 		}
 	}
 }
@@ -71,7 +72,7 @@ func (s *Server) followOpenAlarms(ctx context.Context) {
 func (s *Server) askForOpenAlarms(ctx context.Context) {
 	var watched []int
 	for shard := range s.Plan.Shards() {
-		if shard != s.shard && (s.isGateway() || s.peers.isBeside(shard)) {
+		if shard != s.shard && (s.isGateway() || s.peers.IsBeside(shard)) {
 			watched = append(watched, s.subregionsOf(shard)[0])
 		}
 	}
@@ -79,7 +80,7 @@ func (s *Server) askForOpenAlarms(ctx context.Context) {
 	known := map[int]openAlarms{}
 	maps.Copy(known, before)
 	c := errand(ctx, admit.Client{Name: "open alarms", Duty: true})
-	for _, sh := range shardOpenAlarms.across(s, c, watched, s.peers.patience, func(first []int) alarmsQuery {
+	for _, sh := range shardOpenAlarms.across(s, c, watched, s.peers.Patience, func(first []int) alarmsQuery {
 		return alarmsQuery{Page: new(api.Page), Had: before[s.Plan.ShardOf(first[0])].stamp}
 	}) {
 		if sh.err != nil || !before[sh.Shard].fillIn(sh.out.Entries) {

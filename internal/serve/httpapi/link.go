@@ -22,18 +22,17 @@ func (s *Server) newGateway() *frames.Gateway {
 	return frames.NewGateway(gateway.Options{Replicas: s.replicasToAsk, Deadline: s.Plan.Deadline}, s.dialLink, s.Log)
 }
 
-func (s *Server) replicasToAsk(shard int) []int { return gateway.InOrder(s.Plan, shard, s.peers.site) }
+func (s *Server) replicasToAsk(shard int) []int { return gateway.InOrder(s.Plan, shard, s.peers.Site) }
 
 // dialLink is a frames.Dial.
 func (s *Server) dialLink(ctx context.Context, control int, down io.Reader) (io.ReadCloser, error) {
 	if s.Node != nil && control == s.Index {
 		return frames.Loop(ctx, shardEnd{s}, down), nil
 	}
-	known := s.peers.clients()
-	if !known.knows(control) {
+	if !s.peers.Knows(control) {
 		return nil, errors.New("its address is not known")
 	}
-	return known.of(control).Duplex(ctx, linkPath, down)
+	return s.peers.Client(control).Duplex(ctx, linkPath, down)
 }
 
 // serveLink serves another process's core, until the link breaks or that process's token has ended.

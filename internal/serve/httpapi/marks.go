@@ -112,7 +112,7 @@ func (s *Server) listLacksShard(c *call, r route) bool {
 // watchShardsNearby has a control process's core follow its own shard and those beside it, so that it can be a witness for them.
 func (s *Server) watchShardsNearby() {
 	for shard := range s.Plan.Shards() {
-		if s.peers.isBeside(shard) {
+		if s.peers.IsBeside(shard) {
 			s.fan.Watch(shard)
 		}
 	}

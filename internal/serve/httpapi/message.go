@@ -13,7 +13,14 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/serve/admit"
 	"example.com/levee/internal/serve/export"
+	"example.com/levee/internal/serve/problems"
 )
+
+func problem(status int, format string, args ...any) *api.Problem {
+	return problems.New(status, format, args...)
+}
+
+func asProblem(err error) *api.Problem { return problems.In(err) }
 
 func badRequest(err error) error { return problem(http.StatusBadRequest, "%v", err) }
 
@@ -127,9 +134,4 @@ func (s *Server) refuse(c *call, err error) {
 	c.server = nil             // a refusal needs no token
 	body, _ := json.Marshal(p) // strings and a number cannot fail
 	_ = c.writeWhole(p.Status, "application/problem+json", append(body, '\n'))
-}
-
-func asProblem(err error) *api.Problem {
-	p, _ := errors.AsType[*api.Problem](err)
-	return p
 }

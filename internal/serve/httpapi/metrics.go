@@ -13,6 +13,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm/webhook"
+	"example.com/levee/internal/serve/peer"
 )
 
 type metrics struct {
@@ -45,7 +46,7 @@ func newMetrics(s *Server) *metrics {
 	m.gauge("levee_ready", "1 while this process passes /readyz.", func() int { return map[bool]int{true: 1}[s.Ready()] })
 	m.gauge("levee_subregions", "Subregions of the whole levee, in every shard.", s.Plan.Subregions)
 	m.gauge("levee_controls_out", "Control processes that this one watches, and finds down or not ready, whether or not their alarms are cleared.", func() int {
-		return len(slices.DeleteFunc(s.controlStates(), func(c api.Control) bool { return !isOut(c) }))
+		return len(slices.DeleteFunc(s.controlStates(), func(c api.Control) bool { return !peer.IsOut(c) }))
 	})
 	m.gauge("levee_streams", "Streams that are open.", s.feeds.streams)
 	m.gauge("levee_stream_queries", "Different queries among the open streams.", s.feeds.queries)

@@ -75,7 +75,7 @@ func (s *Server) note(c *call) error {
 	}
 	var first *api.Action
 	if action.RequestID != "" {
-		first, _ = shardFirstTry.from(s, c, shards[0], s.peers.patience, action) // a shard that does not answer will not take the note either
+		first, _ = shardFirstTry.from(s, c, shards[0], s.peers.Patience, action) // a shard that does not answer will not take the note either
 	}
 	switch {
 	case note.Keep != "" && note.Shown != nil, note.Ticket != "" && (note.Keep != "" || note.Shown != nil):
@@ -110,7 +110,7 @@ func (s *Server) note(c *call) error {
 		s.keep(&action, first, shards, q, &api.ShownAnswer{Label: note.Shown.Label, Had: note.Shown.Had})
 	}
 	outcome, err := recordEach(shards, func(shard int) (recorded, error) {
-		return shardNote.on(s, c, shard, s.peers.patience+confirmPatience, noteAction{action, c.by, subregions})
+		return shardNote.on(s, c, shard, s.peers.Patience+confirmPatience, noteAction{action, c.by, subregions})
 	})
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm/oplog"
+	"example.com/levee/internal/serve/peer"
 )
 
 func (s *Server) actions(c *call) error {
@@ -71,7 +72,7 @@ var shardActions = shardCall[actionsQuery, actionsPage]{"actions", func(s *Serve
 // show marks an action as pending, as it is while any shard has it so.
 func (s *Server) findActions(c *call, scope listScope, only string) (found []*api.Action, show func(*api.Action) api.Action, end listEnd, err error) {
 	named, shards := s.shardsWithin(0, scope.subregions), s.shardsWithin(s.Plan.ShardSize, scope.subregions)
-	if scope.everyNote || s.Plan.Shards() <= allBeside {
+	if scope.everyNote || s.Plan.Shards() <= peer.AllBeside {
 		shards = api.Span(0, s.Plan.Shards()-1)
 	}
 	if only != "" && only != api.OnlyNotes {
@@ -142,7 +143,7 @@ func (s *Server) askForActions(c *call, subregions []int, queryFor func(shard in
 		q.Page = pieceOf(q.Page, 0, nil)
 		return q
 	}
-	for _, sh := range shardActions.across(s, c, subregions, s.peers.patience, firstPiece) {
+	for _, sh := range shardActions.across(s, c, subregions, s.peers.Patience, firstPiece) {
 		q, page := queryFor(sh.Shard), sh.out
 		for had, wanted := listPiece, q.Page; sh.err == nil && page.More != nil && (wanted == nil || had < wanted.Limit); had += listPiece {
 			if err := c.permit.Keep(listPiece * listedBytes); err != nil {
@@ -150,7 +151,7 @@ func (s *Server) askForActions(c *call, subregions []int, queryFor func(shard in
 			}
 			q.Page = pieceOf(wanted, had, page.More)
 			var next actionsPage
-			next, sh.err = shardActions.from(s, c, sh.Shard, s.peers.patience, q)
+			next, sh.err = shardActions.from(s, c, sh.Shard, s.peers.Patience, q)
 			page.Actions, page.More = append(page.Actions, next.Actions...), next.More
 			if next.Doubted != nil {
 				page.recordDoubts = recordDoubts{Doubted: append(page.Doubted, next.Doubted...)}
@@ -176,11 +177,11 @@ func (s *Server) inSilentShards(c *call, asked []int) []int {
 	if s.Plan.Replicas > 1 { // then no two shards confirm anything together
 		return nil
 	}
-	controls, begun := s.peers.states.all(), s.Plan.SubregionsAt(s.Now())
+	controls, begun := s.peers.States.All(), s.Plan.SubregionsAt(s.Now())
 	toCome := func(index int) bool { return s.Plan.Owned(index).First >= begun }
 	down := func(index int) bool { return controls[index].State == api.ControlIsDown && !toCome(index) }
 	shardsOf := func(silent func(index int) bool) map[int]bool {
-		unheard := s.andRefilled(slices.DeleteFunc(slices.Clone(s.peers.others()), func(index int) bool { return !silent(index) }))
+		unheard := s.andRefilled(slices.DeleteFunc(slices.Clone(s.peers.Others()), func(index int) bool { return !silent(index) }))
 		unheard = slices.DeleteFunc(unheard, func(index int) bool { return index != s.Index && toCome(index) })
 		shards := map[int]bool{}
 		for _, a := range unheard {
@@ -192,7 +193,7 @@ func (s *Server) inSilentShards(c *call, asked []int) []int {
 	}
 	doubted := shardsOf(down)
 	if slices.ContainsFunc(asked, func(n int) bool { return doubted[s.Plan.ShardOf(n)] }) { // they may be back
-		ended := s.revisionSync.withEach(c.Context(), s.peers.othersThat(down))
+		ended := s.revisionSync.WithEach(c.Context(), s.peers.OthersThat(down))
 		doubted = shardsOf(func(index int) bool { return ended[index] != nil })
 	}
 	return slices.DeleteFunc(slices.Clone(asked), func(n int) bool { return !doubted[s.Plan.ShardOf(n)] })
@@ -204,8 +205,8 @@ func (s *Server) andRefilled(silent []int) []int {
 		return nil
 	}
 	all := slices.Clone(silent)
-	for _, index := range s.peers.others() {
-		if s.peers.states.mayBeRefilled(index) && !slices.Contains(silent, index) {
+	for _, index := range s.peers.Others() {
+		if s.peers.States.MayBeRefilled(index) && !slices.Contains(silent, index) {
 			all = append(all, index)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/serve/export"
+	"example.com/levee/internal/serve/problems"
 )
 
 // Any server takes any request, and passes on those that are another's business. It does so as a proxy would, with the
@@ -47,7 +48,7 @@ func (c *call) host() string {
 
 // passIfFar has a gateway serve a read that reaches past the shards beside this one. It reports whether that has dealt with it.
 func (s *Server) passIfFar(c *call) (passed bool, err error) {
-	gateways := s.peers.clients().toGateways
+	gateways := s.peers.GatewayClient()
 	// A status is about the process that gives it, and so only its far parts come from a gateway.
 	if gateways == nil || c.wasPassedOn() || !c.isGathered() || c.Method == http.MethodPost || strings.HasSuffix(c.route.path, "/status") {
 		return false, nil
@@ -69,7 +70,7 @@ func (s *Server) passIfFar(c *call) (passed bool, err error) {
 
 // isNear reports whether some subregions are all of this shard and those beside it.
 func (s *Server) isNear(subregions []int) bool {
-	return !slices.ContainsFunc(subregions, func(n int) bool { return !s.peers.isBeside(s.Plan.ShardOf(n)) })
+	return !slices.ContainsFunc(subregions, func(n int) bool { return !s.peers.IsBeside(s.Plan.ShardOf(n)) })
 }
 
 // subregionsNamedBy returns those that a request is about, in order.
@@ -113,7 +114,7 @@ func (s *Server) shardFor(c *call, body []byte) int {
 // anyShard returns the first that has a process which is up.
 func (s *Server) anyShard() int {
 	for shard := range s.Plan.Shards() {
-		if slices.ContainsFunc(s.Plan.ProcessesOf(shard), s.peers.states.isUp) {
+		if slices.ContainsFunc(s.Plan.ProcessesOf(shard), s.peers.States.IsUp) {
 			return shard
 		}
 	}
@@ -135,7 +136,7 @@ func (s *Server) passToShard(c *call) (err error) {
 		}
 	}
 	shard := s.shardFor(c, body)
-	err = s.passOn(c, s.peers.clients().shard(shard), body)
+	err = s.passOn(c, s.peers.ShardClient(shard), body)
 	unreached, failed := errors.AsType[unreachedError](err)
 	switch {
 	case !failed:
@@ -171,7 +172,7 @@ func (s *Server) passOn(c *call, to *client.Client, body []byte) (err error) {
 	}
 	out.Header.Set(passedForHeader, c.host())
 	resp, err := to.Forward(out, body, !c.route.reads())
-	if refusal := overloadIn(err); refusal != nil {
+	if refusal := problems.OverloadIn(err); refusal != nil {
 		return refusal
 	} else if err != nil {
 		return cmp.Or[error](c.Context().Err(), unreachedError{err})

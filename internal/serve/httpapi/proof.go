@@ -8,6 +8,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/ledger/query"
+	"example.com/levee/internal/serve/problems"
 	"example.com/levee/internal/serve/proof"
 	"example.com/levee/internal/shard/control"
 	"example.com/levee/internal/shard/prove"
@@ -134,7 +135,7 @@ func (s *Server) attest(c *call, q *asked) (*proof.Attestation, error) {
 		case sh.err == nil:
 			sh.Merge(&statement.Answer, sh.out.Answer, "")
 			statement.Sections = append(statement.Sections, sh.out.Section)
-		case sh.Shard == s.shard, overloadIn(sh.err) != nil, p != nil && p.Status == http.StatusBadRequest:
+		case sh.Shard == s.shard, problems.OverloadIn(sh.err) != nil, p != nil && p.Status == http.StatusBadRequest:
 			return nil, sh.err
 		case p != nil:
 			sh.Merge(&statement.Answer, nil, p.Detail)

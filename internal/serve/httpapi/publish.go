@@ -22,12 +22,12 @@ func (s *Server) publish(c *call) (api.Reach, error) {
 	book := s.Revisions
 	state := book.State()
 	s.Wake()
-	reach := api.Reach{Unreached: s.revisionSync.withAll(c.Context())}
+	reach := api.Reach{Unreached: s.revisionSync.WithAll(c.Context())}
 	if s.saveRevisions(c.Context()); !book.Saved(state) {
 		return reach, problem(http.StatusServiceUnavailable,
 			"control %d cannot write the change to its disk, which may be full or stalled; it is in force for now, but a restart may lose it, so repeat it", s.Index)
 	}
-	seconds := slices.DeleteFunc(slices.Clone(s.peers.others()), func(i int) bool { return slices.Contains(reach.Unreached, i) || s.Node.LeavesWith(i) })
+	seconds := slices.DeleteFunc(slices.Clone(s.peers.Others()), func(i int) bool { return slices.Contains(reach.Unreached, i) || s.Node.LeavesWith(i) })
 	byReplica := slices.ContainsFunc(seconds, func(i int) bool { return s.Plan.ConfirmTogether(s.Index, i) })
 	reach.Unstored = !s.awaitStorage(c, state)
 	switch _, awaited := s.Node.Copies(state); {
@@ -71,7 +71,7 @@ func unstored() error {
 // awaitStorage reports whether storage comes to have a state's revisions.
 // It waits a while for a second node, since the first may be lying.
 func (s *Server) awaitStorage(c *call, state *revision.State) bool {
-	began, prompt := time.Now(), min(confirmPatience, s.peers.patience+3*s.Node.RoundTrip())
+	began, prompt := time.Now(), min(confirmPatience, s.peers.Patience+3*s.Node.RoundTrip())
 	crossing := min(s.Node.Crossing(state), longestCrossing)
 	if crossing > 0 {
 		c.keepWaiting()
@@ -83,7 +83,7 @@ func (s *Server) awaitStorage(c *call, state *revision.State) bool {
 	})
 	spread := func() bool { return s.Node.Spread(state) }
 	// This process's own links may be broken, and the nodes up only through a peer.
-	for !spread() && !s.revisionSync.storedByAny(c.Context(), state) {
+	for !spread() && !s.revisionSync.StoredByAny(c.Context(), state) {
 		c.pulse.beat()
 		patience := confirmPatience + crossing
 		if _, awaited := s.Node.Copies(state); awaited == 0 {

@@ -100,11 +100,11 @@ func TestAPeerMayVouchThatStorageHasARevision(t *testing.T) {
 	w.cut[0].Store(true)
 	w.reviseAt(0, "first")
 	state, exchange := w.controls[0].Revisions.State(), w.servers[0].revisionSync
-	if exchange.storedByAny(t.Context(), state) {
+	if exchange.StoredByAny(t.Context(), state) {
 		t.Error("a peer vouches for a revision that it lacks")
 	}
-	exchange.withAll(t.Context())
-	w.eventually("a peer vouches for it", func() bool { return exchange.storedByAny(t.Context(), state) })
+	exchange.WithAll(t.Context())
+	w.eventually("a peer vouches for it", func() bool { return exchange.StoredByAny(t.Context(), state) })
 }
 
 func TestAnActionThatOnlyReplicasHaveSaysSo(t *testing.T) {

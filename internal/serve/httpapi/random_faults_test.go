@@ -16,6 +16,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/serve/problems"
 )
 
 // The simulator runs neither this package nor the Go client. This test runs both, with several shards, under random faults.
@@ -135,7 +136,7 @@ func unavailableIn(parts []api.Part) (unavailable []int) {
 // answersAllBut checks one answer about the whole levee, and reports whether it lacks only the lost subregions.
 func (w *troubled) answersAllBut(c *client.Client, lost []int) bool {
 	a, err := c.Query(w.Context(), alarming(0, subregions-1))
-	if overloadIn(err) != nil {
+	if problems.OverloadIn(err) != nil {
 		w.Errorf("an idle network is called overloaded: %v", err)
 	}
 	if err != nil {
@@ -200,8 +201,8 @@ func TestRandomFaults(t *testing.T) {
 				w.heal()
 				for control, c := range at {
 					w.eventually("each process has recovered", func() bool { return w.answersAllBut(c, nil) })
-					for _, other := range w.servers[control].peers.others() {
-						w.servers[control].peers.check(t.Context(), other)
+					for _, other := range w.servers[control].peers.Others() {
+						w.servers[control].peers.Check(t.Context(), other)
 					}
 				}
 				w.noteAndList(at)

@@ -8,6 +8,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm/oplog"
+	"example.com/levee/internal/serve/peer"
 )
 
 // A process has the alarms and actions of its own shard, and no other's. A list asks each shard that it names, and
@@ -83,7 +84,7 @@ func (s *Server) followRecords(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(askReplicaEvery):
+		case <-time.After(peer.AskReplicaEvery):
 		}
 	}
 }

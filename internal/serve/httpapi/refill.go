@@ -28,16 +28,16 @@ func (s *Server) unheardSinceLoss() []int {
 		s.refill.over.Store(true)
 		return nil
 	}
-	return s.peers.states.unexchanged(s.peers.partners())
+	return s.peers.States.Unexchanged(s.peers.Partners())
 }
 
 // exchangeWith runs an exchange of revisions, and counts it towards the refill. It returns what the other now has, or nil.
 func (s *Server) exchangeWith(ctx context.Context, index int) *revision.State {
-	shared, err := s.revisionSync.with(ctx, index)
+	shared, err := s.revisionSync.With(ctx, index)
 	if refusal := asProblem(err); err == nil || refusal != nil && refusal.Status == http.StatusUnauthorized {
-		s.webhookAddress.refused.Store(err != nil)
+		s.webhook.NoteRefused(err != nil)
 	}
-	if shared != nil && s.peers.states.noteExchange(index, s.peers.partners()) {
+	if shared != nil && s.peers.States.NoteExchange(index, s.peers.Partners()) {
 		s.Node.ExchangedWithPartners()
 	}
 	return shared
@@ -54,7 +54,7 @@ func (s *Server) checkAfterLoss(c *call) error {
 	ctx, cancel := context.WithTimeout(c.Context(), s.Plan.Deadline)
 	defer cancel()
 	var asking sync.WaitGroup
-	for _, index := range s.peers.states.notDown(s.unheardSinceLoss()) {
+	for _, index := range s.peers.States.NotDown(s.unheardSinceLoss()) {
 		asking.Go(func() { s.exchangeWith(ctx, index) })
 	}
 	asking.Wait()

@@ -75,7 +75,7 @@ func (f *feed) relay(ctx context.Context, share query.ShardSplit, relayed chan<-
 	origin := max(f.resolved.From.Add(-s.Plan.Lag).Stamp(), s.Plan.Start.Stamp()-1)
 	last := resume.ID{Reader: resume.Reader{Stream: s.streamOf(q.Query), Origin: origin, Floor: f.resolved.From.Stamp(), New: true}}.String()
 	for ctx.Err() == nil {
-		for e, err := range s.peers.clients().shard(share.Shard).EventsAfter(ctx, path, last) {
+		for e, err := range s.peers.ShardClient(share.Shard).EventsAfter(ctx, path, last) {
 			if err != nil {
 				break
 			}

@@ -63,7 +63,7 @@ func TestAnAnswerKeepsTheMarkOfAnotherShardsOnlyReplicaInReach(t *testing.T) {
 		return resp.Header
 	}
 	w.eventually("control 1 has the whole answer", func() bool { return ask(1).Get(api.LabelHeader) == string(api.Complete) })
-	w.servers[0].peers.check(t.Context(), 3)
+	w.servers[0].peers.Check(t.Context(), 3)
 	if h := ask(0); h.Get(api.LabelHeader) == string(api.Unavailable) && h.Get(api.DegradedHeader) == "" {
 		t.Error("control 0 answers unavailable with no mark, so no client asks control 1")
 	}

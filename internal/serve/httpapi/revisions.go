@@ -6,11 +6,12 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/serve/peer"
 )
 
 const (
-	exchangePath = shardPrefix + "revisions"
-	maxRevisions = 4 << 20
+	exchangePath = peer.ExchangePath
+	maxRevisions = peer.MaxRevisions
 )
 
 // exchange is the serving side of revisionSync. It takes the revisions in the caller's note and replies
@@ -21,7 +22,7 @@ func (s *Server) exchange(c *call) error {
 	if err := c.readJSON(maxRevisions, &note); err != nil {
 		return err
 	}
-	if err := s.revisionSync.add(note.Revisions); err != nil {
+	if err := s.revisionSync.Add(note.Revisions); err != nil {
 		return badRequest(err)
 	}
 	reply.Current = s.knowsRevisions()
@@ -41,7 +42,7 @@ func (s *Server) revisions(c *call) error {
 	if _, err := c.only(); err != nil {
 		return err
 	}
-	s.revisionSync.withAll(c.Context())
+	s.revisionSync.WithAll(c.Context())
 	if err := c.takeCore(); err != nil {
 		return err
 	}
@@ -62,7 +63,7 @@ func (s *Server) takeRevisions(c *call) error {
 	if len(given.Revisions) == 0 || slices.ContainsFunc(given.Revisions, unsigned) {
 		return problem(http.StatusForbidden, "this takes only revisions that are signed with this network's root key, in operator.json")
 	}
-	if err := s.revisionSync.add(given.Revisions); err != nil {
+	if err := s.revisionSync.Add(given.Revisions); err != nil {
 		return badRequest(err)
 	}
 	reach, err := s.publishToShards(c)

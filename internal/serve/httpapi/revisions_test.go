@@ -8,10 +8,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/serve/peer"
 )
 
 // tap is between control 0 and control 1, and counts what passes.
@@ -52,18 +54,18 @@ func TestProcessesSendEachOtherOnlyWhatIsLackingAndNextToNothingWhenLevel(t *tes
 		p.reviseAt(1, strings.Repeat("e", each))
 	}
 	mine := p.controls[0].Revisions.State()
-	shared, err := p.servers[0].revisionSync.with(t.Context(), 1)
+	shared, err := p.servers[0].revisionSync.With(t.Context(), 1)
 	if west, east := p.controls[0].Revisions.State(), p.controls[1].Revisions.State(); shared != mine || len(west.IDs()) != 8 || west.Digest != east.Digest {
 		t.Fatalf("they have %d and %d revisions: %v", len(west.IDs()), len(east.IDs()), err)
 	}
 	if calls, bytes := p.calls.Swap(0), p.bytes.Swap(0); calls != 3 || bytes > 9*each*4/3 {
 		t.Errorf("that took %d calls and %d bytes", calls, bytes)
 	}
-	if must(p.servers[0].revisionSync.with(t.Context(), 1)); p.calls.Load() != 1 || p.bytes.Load() > 600 {
+	if must(p.servers[0].revisionSync.With(t.Context(), 1)); p.calls.Load() != 1 || p.bytes.Load() > 600 {
 		t.Errorf("when they are level, it takes %d calls and %d bytes", p.calls.Load(), p.bytes.Load())
 	}
 	p.reviseAt(1, "news")
-	if must(p.servers[0].revisionSync.with(t.Context(), 1)); p.bytes.Load() > each/100 {
+	if must(p.servers[0].revisionSync.With(t.Context(), 1)); p.bytes.Load() > each/100 {
 		t.Errorf("one short revision takes %d bytes", p.bytes.Load())
 	}
 }
@@ -85,7 +87,7 @@ func TestAnExchangeEndsThoughTheOtherKeepsRevising(t *testing.T) {
 		return false
 	})
 	p.reviseAt(0, "mine")
-	if _, err := p.servers[0].revisionSync.with(t.Context(), 1); err != nil || p.calls.Load() != 2 {
+	if _, err := p.servers[0].revisionSync.With(t.Context(), 1); err != nil || p.calls.Load() != 2 {
 		t.Errorf("after %d calls: %v", p.calls.Load(), err)
 	}
 }
@@ -97,7 +99,7 @@ func TestAReplyThatCannotBeReadConfirmsNothing(t *testing.T) {
 			_, _ = io.WriteString(rw, reply)
 			return true
 		})
-		if _, err := p.servers[0].revisionSync.with(t.Context(), 1); err == nil || errors.Is(err, errUnsaved) {
+		if _, err := p.servers[0].revisionSync.With(t.Context(), 1); err == nil || errors.Is(err, peer.ErrUnsaved) {
 			t.Errorf("%s gives %v", reply, err)
 		}
 	}
@@ -108,8 +110,8 @@ func TestAChangeDoesNotAskAProcessThatIsKnownToBeDown(t *testing.T) {
 	t.Parallel()
 	p := newTap(t, func(*tap, http.ResponseWriter) bool { return false })
 	s := p.servers[0]
-	s.peers.states.states[1].State = api.ControlIsDown
-	if err := s.authorize(&call{Request: httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)}, s.peers.others()); err != nil || p.calls.Load() > 0 {
+	s.peers.States.Note(api.Control{Control: 1, State: api.ControlIsDown}, time.Now())
+	if err := s.authorize(&call{Request: httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)}, s.peers.Others()); err != nil || p.calls.Load() > 0 {
 		t.Errorf("it is asked %d times: %v", p.calls.Load(), err)
 	}
 }

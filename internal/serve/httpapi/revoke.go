@@ -12,7 +12,7 @@ var shardRevoke = shardCall[sensorAction, api.Revised]{"revoke", func(s *Server,
 	if _, err := s.ownedHome(in.Sensor); err != nil {
 		return revised, err
 	}
-	s.revisionSync.withAll(c.Context())
+	s.revisionSync.WithAll(c.Context())
 	type outcome struct {
 		action api.Action
 		err    error
@@ -44,7 +44,7 @@ func (s *Server) revokeSensor(c *call) error {
 		return err
 	}
 	home, _ := s.Plan.Home(in.Sensor)
-	revised, err := shardRevoke.on(s, c, s.Plan.ShardOf(home), 3*s.peers.patience+3*confirmPatience, in)
+	revised, err := shardRevoke.on(s, c, s.Plan.ShardOf(home), 3*s.peers.Patience+3*confirmPatience, in)
 	if err != nil {
 		return err
 	}

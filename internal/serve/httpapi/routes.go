@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"fmt"
 	"net/http"
 	"net/http/pprof"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"example.com/levee/internal/serve/admit"
 	"example.com/levee/internal/serve/export"
 	"example.com/levee/internal/serve/keeper"
+	"example.com/levee/internal/serve/peer"
 	linkend "example.com/levee/internal/shard/outlet"
 )
 
@@ -140,7 +140,7 @@ var privateRoutes = []route{
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", keptPath, operator, false, (*Server).exchangeKept},
 	{"POST", storedPath, operator, false, (*Server).sayIfStored},
-	{"GET", reissuesPath, anyone, false, (*Server).tellReissues},
+	{"GET", peer.ReissuesPath, anyone, false, (*Server).tellReissues},
 	{"POST", surveyPath, operator, true, (*Server).surveyForControl},
 	{"POST", exchangePath, operator, false, (*Server).exchange},
 	{"POST", revision.CanvassPath, operator, false, (*Server).vote},
@@ -364,8 +364,4 @@ func (c *call) delegate(h http.HandlerFunc) error {
 	w := &sendingWriter{ResponseWriter: c.ResponseWriter, call: c}
 	h(w, c.Request)
 	return w.err
-}
-
-func problem(status int, format string, args ...any) *api.Problem {
-	return &api.Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: fmt.Sprintf(format, args...)}
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/serve/peer"
 )
 
 // webhookSecret gives a district's token only that district's key, and does so if none is named.
@@ -37,7 +38,7 @@ func (s *Server) webhookSecret(c *call) error {
 func (s *Server) authorizeKey(c *call) error {
 	var silent []int
 	shards := map[int]bool{}
-	for index, err := range s.revisionSync.withEach(c.Context(), s.peers.others()) {
+	for index, err := range s.revisionSync.WithEach(c.Context(), s.peers.Others()) {
 		if !toldRevisions(err) {
 			silent, shards[s.Plan.Serves(index)] = append(silent, index), true
 		}
@@ -61,22 +62,22 @@ func (s *Server) authorizeKey(c *call) error {
 }
 
 // toldRevisions takes the error of an exchange of revisions.
-func toldRevisions(err error) bool { return err == nil || errors.Is(err, errUnsaved) }
+func toldRevisions(err error) bool { return err == nil || errors.Is(err, peer.ErrUnsaved) }
 
 // learnFromStorageOf reports whether this process has learnt every revision that the storage nodes of a shard have.
 func (s *Server) learnFromStorageOf(c *call, shard int) bool {
-	polled, err := shardPollStorage.on(s, c, shard, 2*s.peers.patience+3*s.Node.RoundTrip(), struct{}{})
+	polled, err := shardPollStorage.on(s, c, shard, 2*s.peers.Patience+3*s.Node.RoundTrip(), struct{}{})
 	if err != nil || polled == s.Index {
 		return err == nil
 	}
-	_, err = s.revisionSync.with(c.Context(), polled)
+	_, err = s.revisionSync.With(c.Context(), polled)
 	return toldRevisions(err)
 }
 
 // shardPollStorage returns the index of a process that has just heard the revisions of all its storage nodes.
 var shardPollStorage = shardCall[struct{}, int]{"poll-storage", func(s *Server, c *call, _ struct{}) (int, error) {
 	answered := s.Node.PollAllStorage(s.Now())
-	if !s.until(c.Context(), s.peers.patience+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) }) {
+	if !s.until(c.Context(), s.peers.Patience+3*s.Node.RoundTrip(), func() bool { return answered(s.Now()) }) {
 		return 0, problem(http.StatusServiceUnavailable, "control %d does not reach all its storage nodes", s.Index)
 	}
 	return s.Index, nil

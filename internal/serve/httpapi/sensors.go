@@ -69,7 +69,7 @@ func (s *Server) sensors(c *call) error {
 		return problem(http.StatusBadRequest, "that is %d sensors, and the limit is %d: ask for fewer subregions", total, maxListed)
 	}
 	list := api.Sensors{Sensors: []api.Sensor{}}
-	shares, behind := shardSensors.acrossNoting(s, c, homes, s.peers.patience, func(homes []int) sensorFilter { return sensorFilter{homes, state} })
+	shares, behind := shardSensors.acrossNoting(s, c, homes, s.peers.Patience, func(homes []int) sensorFilter { return sensorFilter{homes, state} })
 	for _, sh := range shares {
 		if sh.err != nil || slices.Contains(behind, sh.Subregions[0]) {
 			list.Unreachable = append(list.Unreachable, sh.Subregions...)
@@ -122,11 +122,11 @@ func (s *Server) evidence(c *call) error {
 			return problem(http.StatusBadRequest, "subregion=%s: use one that sensor %d can reach", params.Get("subregion"), id)
 		}
 	}
-	versions, err := shardEvidence.from(s, c, s.Plan.ShardOf(subregion), s.peers.patience, slot)
+	versions, err := shardEvidence.from(s, c, s.Plan.ShardOf(subregion), s.peers.Patience, slot)
 	if territory := s.Plan.Territory(id); !params.Has("subregion") {
 		for _, other := range query.Split(s.Plan, api.Span(territory.First, territory.Last)) {
 			if err == nil && len(versions) == 0 && other.Shard != s.Plan.ShardOf(subregion) {
-				versions, err = shardEvidence.from(s, c, other.Shard, s.peers.patience, slot)
+				versions, err = shardEvidence.from(s, c, other.Shard, s.peers.Patience, slot)
 			}
 		}
 	}

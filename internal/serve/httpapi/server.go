@@ -23,6 +23,8 @@ import (
 	"example.com/levee/internal/serve/admit"
 	"example.com/levee/internal/serve/frames"
 	"example.com/levee/internal/serve/keeper"
+	"example.com/levee/internal/serve/paging"
+	"example.com/levee/internal/serve/peer"
 	"example.com/levee/internal/shard/control"
 	linkend "example.com/levee/internal/shard/outlet"
 )
@@ -90,12 +92,13 @@ type Options struct {
 // Server is an http.Handler.
 type Server struct {
 	Options
-	// shard is noShard at a gateway, whose Index is negative: see gatewayIndex.
+	// shard is peer.NoShard at a gateway, whose Index is negative: see peer.GatewayIndex.
 	shard        int
 	own          ownShard
-	view         gatewayView
-	peers        *peers
-	revisionSync revisionSync
+	view         *peer.View
+	peers        *peer.Peers
+	watch        *peer.Watch
+	revisionSync peer.Sync
 	// These are of the built-in tokens as they were first.
 	operatorHash, viewerHash revision.TokenHash
 	// askingAboutToken is held while other processes are asked about a token, so that strangers can cause one such round at a time.
@@ -116,9 +119,7 @@ type Server struct {
 	mux                      *http.ServeMux
 	certificate              atomic.Pointer[tls.Certificate]
 	certificateDue           atomic.Bool
-	webhook                  *webhook.Sender
-	plannedDesks             atomic.Pointer[plannedDesks]
-	webhookAddress           *webhookAddress
+	webhook                  *paging.Pager
 	stalls                   *stallDetector // nil until Serve
 	absences                 absences
 	refill                   refill
@@ -165,14 +166,19 @@ func New(o Options) (*Server, error) {
 	s.ownLog.actions = oplog.New()
 	s.judge, s.pulses = linkend.NewJudge(o.Node), linkend.NewPulses(o.Node, func(work func()) { go work() })
 	s.keeper = s.newKeeper()
-	s.webhook, err = s.newWebhook()
+	s.watch = &peer.Watch{Peers: s.peers, Node: o.Node, Revisions: o.Revisions, Now: s.Now, Wake: s.Wake, Exchange: s.exchangeWith}
+	s.webhook, err = paging.New(s.pagingOptions())
 	return s, err
 }
 
 // NewGateway is New for a gateway.
 func NewGateway(o Options) (*Server, error) {
-	o.Index = gatewayIndex(o.Index)
-	return newServer(o, noShard, emptyShard{})
+	o.Index = peer.GatewayIndex(o.Index)
+	s, err := newServer(o, peer.NoShard, emptyShard{})
+	if err == nil {
+		s.view = &peer.View{Peers: s.peers, Links: s.fan, Sync: s.revisionSync, Now: s.Now}
+	}
+	return s, err
 }
 
 // newServer makes the parts that both have.
@@ -180,7 +186,7 @@ func newServer(o Options, shard int, own ownShard) (*Server, error) {
 	switch {
 	case o.Token == "" || o.Token == o.ViewerToken:
 		return nil, errors.New("the API needs an operator token that differs from the viewer token")
-	case (o.Plan.Shards() > 1 || shard == noShard) && len(o.Controls) < o.Plan.Controls():
+	case (o.Plan.Shards() > 1 || shard == peer.NoShard) && len(o.Controls) < o.Plan.Controls():
 		return nil, fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
 	}
 	o.setDefaults()
@@ -194,25 +200,41 @@ func newServer(o Options, shard int, own ownShard) (*Server, error) {
 	s.fan = s.newGateway()
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.lists.begin()
-	s.peers = newPeers(&s.Options, shard)
-	s.peers.redialled = s.fan.Redial
-	s.revisionSync = revisionSync{s.peers, o.Revisions, o.Wake}
+	s.peers = peer.New(s.peerOptions())
+	s.revisionSync = peer.NewSync(s.peers, o.Revisions, o.Wake)
 	o.Revisions.Watch(func(state *revision.State) {
-		if err := s.peers.redial(state); err != nil {
+		if err := s.peers.Redial(state); err != nil {
 			s.Log.Error("cannot call the other control processes as the revisions say", "error", err)
 		}
 	})
-	err := s.peers.redial(o.Revisions.State())
+	err := s.peers.Redial(o.Revisions.State())
 	if err != nil {
 		return nil, err
 	}
-	s.sockets = transport.NewSocketTable(s.peers.files)
+	s.sockets = transport.NewSocketTable(s.peers.Files)
 	s.feeds = newFeeds(s, s.sockets.MostStreams())
 	s.metrics = newMetrics(s)
-	s.peers.failures = s.metrics.shardFailures
+	s.peers.Failures = s.metrics.shardFailures
 	s.looks.Run = s.takeLook
 	s.mux = s.newMux()
 	return s, nil
+}
+
+func (s *Server) peerOptions() peer.Options {
+	return peer.Options{
+		Plan: s.Plan, Index: s.Index, Shard: s.shard, ControlURLs: s.ControlURLs, GatewayURLs: s.Gateways,
+		Identity: s.Identity, Token: s.Token, CA: s.CA, Certified: s.OwnCertificate != nil && !s.SharedCertificate,
+		Redialled: s.fan.Redial, Log: s.Log,
+	}
+}
+
+func (s *Server) pagingOptions() paging.Options {
+	return paging.Options{
+		Plan: s.Plan, Node: s.Node, Index: s.Index, Authority: s.Authority,
+		Given: s.Webhook, Order: s.WebhookOrder, Muted: s.Muted,
+		Controls: s.controlStates, Now: s.Now, Wake: s.Wake, Log: s.Log,
+		Count: func(outcome webhook.Outcome) { s.metrics.deliveries.WithLabelValues(string(outcome)).Inc() },
+	}
 }
 
 func (o *Options) setDefaults() {
@@ -297,8 +319,8 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 func (s *Server) beginShardWork(ctx context.Context, background *sync.WaitGroup) {
 	background.Go(s.onceAwake(ctx, s.watchFollowers))
 	background.Go(s.onceAwake(ctx, s.webhook.Run))
-	background.Go(s.onceAwake(ctx, s.webhookAddress.share))
-	background.Go(s.onceAwake(ctx, s.postLists))
+	background.Go(s.onceAwake(ctx, s.webhook.ShareAddress))
+	background.Go(s.onceAwake(ctx, s.webhook.PostLists))
 	background.Go(s.onceAwake(ctx, s.watchControls))
 	background.Go(func() { s.watchCertificates(ctx) })
 	background.Go(s.onceAwake(ctx, func(context.Context) { s.watchShardsNearby() }))

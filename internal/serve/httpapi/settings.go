@@ -13,11 +13,11 @@ func (s *Server) settings(c *call) error {
 	inForce := s.Plan.InForce()
 	settings := api.Settings{
 		Control: s.Index, Edition: inForce.Edition(), Retention: api.Duration(inForce.Retention), SealAfter: api.Duration(inForce.SealAfter), Remind: api.Duration(inForce.Remind),
-		Stretches: append(api.Stretches{}, inForce.Stretches...), Districts: append(api.Districts{}, inForce.Districts...), Webhook: s.webhookAddress.current() != "",
+		Stretches: append(api.Stretches{}, inForce.Stretches...), Districts: append(api.Districts{}, inForce.Districts...), Webhook: s.webhook.Address() != "",
 		Subregions: inForce.Subregions(), Spares: inForce.Spares, Replicas: inForce.Replicas, Growth: []api.Growth{}, Breaks: append([]int{}, inForce.Breaks...),
 	}
 	for _, d := range inForce.DistrictIDs() {
-		if s.webhookAddress.ofDistrict(d) != "" {
+		if s.webhook.AddressOf(d) != "" {
 			settings.DistrictWebhooks = append(settings.DistrictWebhooks, d.Name)
 		}
 	}

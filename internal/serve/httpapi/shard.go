@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -17,18 +16,10 @@ import (
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/peer"
 )
 
-const shardPrefix = "/shard/"
-
-// shardOrders are the calls that carry out an operator's action. They are guarded against a stall as the action itself is.
-var shardOrders = []string{"alarm-action", "sensor-action", "revoke", "note"}
-
-// callName returns the name of the call that a path with its parameters makes.
-func callName(path string) string {
-	name, _, _ := strings.Cut(strings.TrimPrefix(path, shardPrefix), "?")
-	return name
-}
+const shardPrefix = peer.Prefix
 
 // shardCall is something that only a shard's own control processes can do. Another process
 // reaches a change at /shard/NAME, with its peer token: see on. It asks for a read as one of the questions: see across.
@@ -39,7 +30,7 @@ type shardCall[In, Out any] struct {
 
 func (op shardCall[In, Out]) route() route {
 	return route{http.MethodPost, shardPrefix + op.name, operator, true, func(s *Server, c *call) error {
-		if slices.Contains(shardOrders, op.name) {
+		if slices.Contains(peer.Orders, op.name) {
 			if err := s.refuseStale(c); err != nil {
 				return err
 			}
@@ -85,13 +76,13 @@ func (op shardCall[In, Out]) on(s *Server, c *call, shard int, patience time.Dur
 	if shard == s.shard {
 		return op.run(s, c, in)
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), patience+storageTrips*max(s.own.RoundTrip(), s.fan.RoundTrip()))
+	ctx, cancel := context.WithTimeout(c.Context(), patience+peer.StorageTrips*max(s.own.RoundTrip(), s.fan.RoundTrip()))
 	defer cancel()
 	var out Out
-	err := s.peers.askShard(ctx, shard, op.path(c.client), in, &out)
+	err := s.peers.AskShard(ctx, shard, op.path(c.client), in, &out)
 	if p := asProblem(err); err != nil && (p == nil || p.Temporary() && p.Type != api.UnstoredProblem) {
 		outcome := "could do this"
-		if slices.Contains(shardOrders, op.name) {
+		if slices.Contains(peer.Orders, op.name) {
 			outcome = "has confirmed this; if one had begun it may still take effect, and it is safe to repeat"
 		}
 		err = problem(http.StatusServiceUnavailable, "no control process of shard %d %s: %v", shard, outcome, err)
@@ -193,7 +184,7 @@ func (op shardCall[In, Out]) from(s *Server, c *call, shard int, patience time.D
 // of those that gave none, and those for which only a process that is cut off has answered.
 func collectNoting[T any](s *Server, c *call, op shardCall[[]int, []T], subregions []int) (all []T, unreachable, behind []int) {
 	all = []T{}
-	shares, behind := op.acrossNoting(s, c, subregions, s.peers.patience, func(subregions []int) []int { return subregions })
+	shares, behind := op.acrossNoting(s, c, subregions, s.peers.Patience, func(subregions []int) []int { return subregions })
 	for _, sh := range shares {
 		if sh.err != nil {
 			unreachable = append(unreachable, sh.Subregions...)

@@ -55,5 +55,5 @@ func (s *Server) markCatchingUp(a *api.Answer) {
 }
 
 func (s *Server) replicaIsReady() bool {
-	return slices.ContainsFunc(s.Plan.ReplicasOf(s.shard), func(c int) bool { return c != s.Index && s.peers.states.isUp(c) })
+	return slices.ContainsFunc(s.Plan.ReplicasOf(s.shard), func(c int) bool { return c != s.Index && s.peers.States.IsUp(c) })
 }

@@ -165,7 +165,7 @@ func TestAProcessThatIsCatchingUpLeavesTheListToAReplicaThatIsReady(t *testing.T
 	w.runFor(settled)
 	w.startInFlood(0)
 	w.eventually("it knows that its replica is ready", func() bool {
-		return w.servers[0].peers.check(t.Context(), 1) && w.servers[0].replicaIsReady()
+		return w.servers[0].peers.Check(t.Context(), 1) && w.servers[0].replicaIsReady()
 	})
 	if got, body := w.request("GET", "/v1/alarms", viewerToken, ""); got.StatusCode != http.StatusServiceUnavailable {
 		t.Errorf("%s %s", got.Status, body)

@@ -65,7 +65,7 @@ func TestAProcessThatIsBehindLeavesACrowdToAReadyReplica(t *testing.T) {
 		{api.ControlUp, 0, viewerToken, false},
 		{api.ControlNotReady, sparedQueries, viewerToken, false},
 	} {
-		s.peers.states.note(api.Control{Control: 1, State: tc.replica}, time.Now())
+		s.peers.States.Note(api.Control{Control: 1, State: tc.replica}, time.Now())
 		s.awaiting.rest.Store(tc.waiting)
 		if resp, body := w.request("GET", "/v1/readings?"+alarming(0, 1).Values().Encode(), tc.token, ""); (resp.Header.Get(api.LabelHeader) == "") != tc.refused {
 			t.Errorf("%+v: %s, %s", tc, resp.Status, body)

@@ -79,12 +79,12 @@ func TestAnActionThatAnotherShardHasGivenUpNeverReachesAStalledProcess(t *testin
 			got <- body
 		}))
 		p := newWorld(t, 0, func(o *Options) { o.Controls = slices.Repeat([]string{stalled.URL}, 4) }).servers[0].peers
-		err := p.askShard(ctx, 1, shardCall[int, int]{name: name}.path(admit.Client{}), struct{}{}, nil)
+		err := p.AskShard(ctx, 1, shardCall[int, int]{name: name}.path(admit.Client{}), struct{}{}, nil)
 		close(resume)
 		if body := <-got; err == nil || len(body) > 0 {
 			t.Errorf("%s: the process finds %q, and the caller %v", name, body, err)
 		}
-		p.clients().close()
+		p.Close()
 		stalled.Close()
 	}
 }

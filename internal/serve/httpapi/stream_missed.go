@@ -129,7 +129,7 @@ func (f *feed) askMissed(ctx context.Context, shard int, r resume.Request) (repl
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*longestSearch)
 	defer cancel()
-	err = s.peers.askProcess(ctx, source.By, shardMissed.path(f.creator.client), r, &reply)
+	err = s.peers.AskProcess(ctx, source.By, shardMissed.path(f.creator.client), r, &reply)
 	return reply, err
 }
 

@@ -324,7 +324,7 @@ func TestAnotherShardsStreamBeginsWithoutTheRowsThatARoundWillBring(t *testing.T
 	q.Above = nil
 	whole := w.follow(w.client(0), q)("a label", labelled).Answer
 	path := shardStreamPath + "?" + q.Values().Encode()
-	for e, err := range w.servers[0].peers.clients().shard(1).EventsAt(t.Context(), path) {
+	for e, err := range w.servers[0].peers.ShardClient(1).EventsAt(t.Context(), path) {
 		if err != nil { // it goes on trying
 			continue
 		}
@@ -344,7 +344,7 @@ func TestAnotherShardStreamsOnBehalfOfAnyClient(t *testing.T) {
 	who := admit.Client{Name: "desk", District: "North", Duty: true, Round: true, Essential: true}
 	path := shardStreamPath + "?" + q.Values().Encode() + "&" + onBehalfOf(who)
 	var refusal error
-	for _, err := range w.servers[0].peers.clients().shard(1).EventsAt(t.Context(), path) {
+	for _, err := range w.servers[0].peers.ShardClient(1).EventsAt(t.Context(), path) {
 		if refusal = err; err == nil {
 			return
 		}

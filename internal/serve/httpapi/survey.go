@@ -88,14 +88,14 @@ func (s *Server) surveyOf(c *call, q surveyQuery) (survey, error) {
 }
 
 func (s *Server) askForSurvey(c *call, q surveyQuery) survey {
-	if !s.isGateway() && s.peers.clients().toGateways != nil && !s.isNear(q.Subregions) {
+	if !s.isGateway() && s.peers.GatewayClient() != nil && !s.isNear(q.Subregions) {
 		return s.askGatewayForSurvey(c, q)
 	}
 	ask := shardSurvey
 	if q.Polled {
 		ask = shardPolledSurvey
 	}
-	shares, behind := ask.acrossNoting(s, c, q.Subregions, s.peers.patience, func(some []int) surveyQuery { return surveyQuery{some, q.Brief, q.Polled} })
+	shares, behind := ask.acrossNoting(s, c, q.Subregions, s.peers.Patience, func(some []int) surveyQuery { return surveyQuery{some, q.Brief, q.Polled} })
 	all := survey{Nodes: []api.Node{}, Behind: behind != nil}
 	for _, sh := range shares {
 		if sh.err != nil {
@@ -135,11 +135,10 @@ func (s *Server) surveyForControl(c *call) error {
 func (s *Server) fetchSurvey(c *call, q surveyQuery) (found survey, err error) {
 	ctx, cancel := context.WithTimeout(c.Context(), writePatience)
 	defer cancel()
-	known := s.peers.clients()
 	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, surveyPath+"?"+onBehalfOf(c.client), nil) // its parts are well formed
-	request.Header.Set("Authorization", "Bearer "+known.token)
+	request.Header.Set("Authorization", "Bearer "+s.peers.Pass())
 	body, _ := json.Marshal(q) // numbers cannot fail
-	resp, err := known.toGateways.Forward(request, body, false)
+	resp, err := s.peers.GatewayClient().Forward(request, body, false)
 	if err != nil {
 		return found, err
 	}
@@ -159,13 +158,13 @@ func (s *Server) askGatewayForSurvey(c *call, q surveyQuery) survey {
 	found := survey{Nodes: []api.Node{}}
 	for _, share := range query.Split(s.Plan, q.Subregions) {
 		part := s.unsurveyed(share, "no gateway answered", api.ControlUnknown)
-		if s.peers.isBeside(share.Shard) {
+		if s.peers.IsBeside(share.Shard) {
 			part = s.askForSurvey(c, surveyQuery{share.Subregions, q.Brief, q.Polled})
 		}
 		found.Behind = found.Behind || part.Behind
 		found.Nodes, found.Controls = append(found.Nodes, part.Nodes...), append(found.Controls, part.Controls...)
 	}
-	for number, address := range s.peers.clients().config.Gateways {
+	for number, address := range s.peers.Gateways() {
 		found.Gateways = append(found.Gateways, api.Gateway{Gateway: number, URL: address, State: api.ControlIsDown, Reason: fmt.Sprintf("it does not answer %v", s.addr())})
 	}
 	return found
@@ -177,7 +176,7 @@ func (s *Server) unsurveyed(share query.ShardSplit, reason string, controls api.
 		none.Nodes = append(none.Nodes, api.Node{Subregion: n, State: api.StateUnknown, Reason: reason})
 	}
 	for _, index := range s.Plan.ProcessesOf(share.Shard) {
-		none.Controls = append(none.Controls, api.Control{Control: index, Shard: share.Shard, URL: s.peers.addressOf(index), State: controls, Reason: reason})
+		none.Controls = append(none.Controls, api.Control{Control: index, Shard: share.Shard, URL: s.peers.AddressOf(index), State: controls, Reason: reason})
 	}
 	return none
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/levee/internal/platform/bell"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/peer"
 )
 
 // These are a control process's side of a change of the plan: see revision.Claim.
@@ -36,7 +37,7 @@ func (s *Server) vote(c *call) error {
 	if err := c.readFromRoot(&canvass); err != nil {
 		return err
 	}
-	if err := s.revisionSync.add(canvass.Revisions); err != nil {
+	if err := s.revisionSync.Add(canvass.Revisions); err != nil {
 		return badRequest(err)
 	}
 	vote := revision.Vote{Control: s.Index, Life: s.life, Storage: s.Node.LevelStorage(revision.IDsOf(canvass.Revisions)), Unshared: s.Node.Unshared(s.Now())}
@@ -99,7 +100,7 @@ func (s *Server) watchClaims(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-bell.Next(askReplicaEvery):
+		case <-bell.Next(peer.AskReplicaEvery):
 		}
 	}
 }
@@ -112,7 +113,7 @@ func (s *Server) lapseClaim(ctx context.Context) {
 	if from == 0 || len(book.State().Amendments) != s.Plan.InForce().Edition() {
 		return
 	}
-	if now, err := s.checkedNow(); err != nil || s.Plan.PeriodStart(from).Sub(now) > leastNotice/2 || len(s.revisionSync.withAll(ctx)) > 0 {
+	if now, err := s.checkedNow(); err != nil || s.Plan.PeriodStart(from).Sub(now) > leastNotice/2 || len(s.revisionSync.WithAll(ctx)) > 0 {
 		return
 	}
 	if !s.saveRevisions(ctx) { // it waits for an amendment that this process is taking

@@ -61,7 +61,7 @@ func TestTheOperatorLogIsInDoubtOnlyWhileTwoThatCanConfirmARevisionAreSilent(t *
 			if w.killed[control].Store(false); slices.Contains(step.killed, control) {
 				w.kill(control)
 			}
-			w.servers[0].peers.check(t.Context(), control)
+			w.servers[0].peers.Check(t.Context(), control)
 		}
 		w.eventually(fmt.Sprint("the log may lack ", step.want), func() bool {
 			return slices.Equal(must(w.client(0).Actions(t.Context(), 3, 4)).Unreachable, step.want) && w.servers[0].mayLackRevisions(t.Context(), step.killed) == (step.want != nil)
@@ -76,8 +76,8 @@ func TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDi
 		t.Helper()
 		for _, asked := range []int{0, 2} {
 			w.eventually(fmt.Sprint(when, ", control ", asked, " may lack ", want), func() bool {
-				for _, other := range w.servers[asked].peers.others() {
-					w.servers[asked].peers.check(t.Context(), other)
+				for _, other := range w.servers[asked].peers.Others() {
+					w.servers[asked].peers.Check(t.Context(), other)
 				}
 				return w.servers[2].unready() == nil && len(w.servers[2].presentDoubts()) == 0 &&
 					slices.Equal(must(w.client(asked).Actions(t.Context(), 3, 4)).Unreachable, want) && w.servers[asked].mayLackRevisions(t.Context(), []int{1}) == (len(want) > 1)
@@ -98,8 +98,8 @@ func TestTheOperatorLogIsInDoubtWhileOneProcessIsSilentAndAnotherShardsHasANewDi
 	w.disks[2] = w.disk(func(pending uint64) { w.controls[2].Synced(w.now(), pending) })
 	restart()
 	expect("after a wipe", 3, 4)
-	for _, other := range w.servers[2].peers.others() {
-		inBackground(t, func(ctx context.Context) { w.servers[2].watchControl(ctx, other) })
+	for _, other := range w.servers[2].peers.Others() {
+		inBackground(t, func(ctx context.Context) { w.servers[2].watch.Follow(ctx, other) })
 	}
 	w.killed[1].Store(false)
 	w.eventually("it has met them all", func() bool { return !w.controls[2].MayHaveLostRevisions() })
@@ -123,8 +123,8 @@ func TestRevisionsAreInDoubtWhileAReplicaIsSilentAndItsTwinHasANewDisk(t *testin
 		<-done
 		for _, asked := range []int{0, 2} {
 			w.eventually(fmt.Sprint("control ", asked, " doubts the revisions: ", wiped), func() bool {
-				for _, other := range w.servers[asked].peers.others() {
-					w.servers[asked].peers.check(t.Context(), other)
+				for _, other := range w.servers[asked].peers.Others() {
+					w.servers[asked].peers.Check(t.Context(), other)
 				}
 				return w.servers[2].unready() == nil && w.servers[asked].mayLackRevisions(t.Context(), []int{3}) == wiped
 			})
@@ -138,9 +138,9 @@ func TestAProcessThatIsNotReadyMayHaveANewDisk(t *testing.T) {
 	w.kill(1)
 	w.skew[2].Store(int64(time.Hour))
 	w.eventually("the operator log may lack what the two confirmed", func() bool {
-		for _, other := range w.servers[0].peers.others() {
-			w.servers[0].peers.check(t.Context(), other)
+		for _, other := range w.servers[0].peers.Others() {
+			w.servers[0].peers.Check(t.Context(), other)
 		}
-		return w.servers[0].peers.states.all()[2].State == api.ControlNotReady && slices.Equal(must(w.client(0).Actions(t.Context(), 3, 4)).Unreachable, []int{3, 4})
+		return w.servers[0].peers.States.All()[2].State == api.ControlNotReady && slices.Equal(must(w.client(0).Actions(t.Context(), 3, 4)).Unreachable, []int{3, 4})
 	})
 }

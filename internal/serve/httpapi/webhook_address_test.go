@@ -16,6 +16,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm/webhook"
 	"example.com/levee/internal/proto/revision"
+	"example.com/levee/internal/serve/paging"
 )
 
 // pager keeps the last notice about each alarm, and drops repeats by id.
@@ -80,13 +81,13 @@ func TestAWebhookThatOneProcessIsGivenIsTheNetworks(t *testing.T) {
 		if s.Webhook, s.WebhookOrder = given, ""; order != "" {
 			s.WebhookOrder = revision.NewWebhookOrder(order, 0, true)
 		}
-		address := must(s.newWebhookAddress())
-		if got := address.current(); got != want {
+		address := must(paging.New(s.pagingOptions()))
+		if got := address.Address(); got != want {
 			t.Errorf("control %d, given %q by order %q, begins with %q", c, given, order, got)
 		}
-		address.share(t.Context())
+		address.ShareAddress(t.Context())
 		w.eventually("every process has the webhook", func() bool {
-			return !slices.ContainsFunc(w.servers, func(s *Server) bool { return s.webhookAddress.current() != want })
+			return !slices.ContainsFunc(w.servers, func(s *Server) bool { return s.webhook.Address() != want })
 		})
 	}
 	start(0, receiver.URL, "", receiver.URL)
@@ -136,12 +137,12 @@ func TestOnlyANewOrderChangesTheWebhook(t *testing.T) {
 	} {
 		s := w.servers[step.control]
 		s.Webhook, s.WebhookOrder = step.given, step.order
-		address := must(s.newWebhookAddress())
-		if address.share(t.Context()); address.current() != step.want {
-			t.Fatalf("after %s, alarms go to %s", step.name, address.current())
+		address := must(paging.New(s.pagingOptions()))
+		if address.ShareAddress(t.Context()); address.Address() != step.want {
+			t.Fatalf("after %s, alarms go to %s", step.name, address.Address())
 		}
 		w.eventually("every process has the webhook", func() bool {
-			return !slices.ContainsFunc(w.servers, func(s *Server) bool { return s.webhookAddress.current() != step.want })
+			return !slices.ContainsFunc(w.servers, func(s *Server) bool { return s.webhook.Address() != step.want })
 		})
 		if bytes.Contains(s.Node.Deliveries().Address(), []byte(step.given)) {
 			t.Fatal("the store has the address in the clear")
@@ -153,15 +154,15 @@ func TestAProcessThatIsRefusedAndHearsNobodyPostsNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
 	s := w.servers[0]
-	tells := func() bool { return len(s.newAlarmViews().present().Alarms) > 0 }
-	s.webhookAddress.refused.Store(true)
+	tells := func() bool { return len(s.webhook.NewViews()().Alarms) > 0 }
+	s.webhook.NoteRefused(true)
 	w.eventually("one that still has its storage tells its alarms", tells)
 	w.cut[0].Store(true)
 	w.eventually("it hears nobody", s.Node.Alone)
-	if s.webhookAddress.refused.Store(true); tells() {
+	if s.webhook.NoteRefused(true); tells() {
 		t.Error("it tells alarms that nothing would end")
 	}
-	s.webhookAddress.refused.Store(false)
+	s.webhook.NoteRefused(false)
 	w.eventually("one that is only cut off tells them", tells)
 }
 

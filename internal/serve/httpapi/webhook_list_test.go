@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/serve/paging"
+	"example.com/levee/internal/serve/peer"
 )
 
 // Only the disk that is lost knew what the receiver had been told.
@@ -27,8 +29,8 @@ func TestAReplicaOnANewDiskListsTheOpenAlarmsOnceAllAreInTouch(t *testing.T) {
 	// It has posted nothing from this disk, long after the network's start.
 	s := w.servers[0]
 	inBackground(t, s.webhook.Run)
-	inBackground(t, s.postLists)
-	if time.Sleep(listSettle + 2*askReplicaEvery); len(bodies) > 0 {
+	inBackground(t, s.webhook.PostLists)
+	if time.Sleep(paging.ListSettle + 2*peer.AskReplicaEvery); len(bodies) > 0 {
 		t.Fatalf("before it has heard from the others, it posts %s", <-bodies)
 	}
 	inBackground(t, s.watchControls)
@@ -45,7 +47,7 @@ func TestAReplicaOnANewDiskListsTheOpenAlarmsOnceAllAreInTouch(t *testing.T) {
 	if err := specification(t).Components.Schemas["Notice"].Value.VisitJSON(generic); err != nil || n.Event != api.Closed || n.Alarm.Closed == nil {
 		t.Errorf("to a receiver that knows no lists, it is %+v: %v", n, err)
 	}
-	w.eventually("it is not posted again", func() bool { return s.Node.Deliveries().Delivered("list" + s.losses(time.Now())) })
+	w.eventually("it is not posted again", func() bool { return s.Node.Deliveries().Delivered("list" + s.webhook.Losses(time.Now())) })
 }
 
 // It would end the alarms that only the other replica and the storage nodes have.
@@ -53,7 +55,7 @@ func TestThereIsNoListWhileTheShardsRecordsAreOutOfReach(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
 	s := w.servers[0]
-	whole := func() bool { _, whole := s.openAlarms(s.desks()[0]); return whole }
+	whole := func() bool { _, whole := s.webhook.OpenAlarms(s.webhook.Desks()[0]); return whole }
 	w.eventually("it has them all", whole)
 	w.cut[0].Store(true)
 	w.eventually("it may lack some", func() bool { return !whole() })

@@ -52,7 +52,7 @@ func TestADangerIsToldBeforeTheProcessHasCaughtUpAndOtherAlarmsAfterwards(t *tes
 	w.restart(0)
 	w.restart(1)
 	kinds := func(replica int) (all []api.AlarmKind) {
-		for _, a := range w.servers[replica].newAlarmViews().present().Alarms {
+		for _, a := range w.servers[replica].webhook.NewViews()().Alarms {
 			all = append(all, a.Kind)
 		}
 		return all

@@ -16,6 +16,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/paging"
 )
 
 // inBackground runs a server's task until the test ends.
@@ -108,7 +109,7 @@ func TestAStoreKeepsItsWebhookUntilItIsToldOtherwise(t *testing.T) {
 		posts bool
 	}{{"", true}, {"none", false}, {"", false}} {
 		s.Webhook = start.given
-		if posts := must(s.newWebhook()).Active(); posts != start.posts {
+		if posts := must(paging.New(s.pagingOptions())).Active(); posts != start.posts {
 			t.Errorf("start %d, given %q: posts is %v", i, start.given, posts)
 		}
 	}

@@ -34,7 +34,7 @@ func costWithAllLoops(t *testing.T, shards int) (cost shardCost) {
 		s.beginShardWork(ctx, &loops)
 	}
 	w.eventually("it has met the processes nearby", func() bool {
-		return len(home.lastOpen.all()) == 2 && len(home.peers.othersThat(home.peers.states.isUp)) == 5
+		return len(home.lastOpen.all()) == 2 && len(home.peers.OthersThat(home.peers.States.IsUp)) == 5
 	})
 	before, began := w.callsAtHome(), time.Now()
 	const rounds = 8
@@ -46,10 +46,7 @@ func costWithAllLoops(t *testing.T, shards int) (cost shardCost) {
 		time.Sleep(time.Second)
 	}
 	cost.callsASecond, cost.questions = float64(w.callsAtHome()-before)/time.Since(began).Seconds(), questionsOf(home)/rounds
-	known := home.peers.clients()
-	known.mu.Lock()
-	cost.clients = len(known.made)
-	known.mu.Unlock()
+	cost.clients = home.peers.Dialled()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	cost.callers, cost.links = len(w.callersOfHome), len(home.fan.Reach().States)
@@ -115,8 +112,8 @@ func serverBytes(t *testing.T, shards int) int64 {
 
 func countedServer(o Options) *Server {
 	s := must(New(o))
-	for _, index := range s.controlsToWatch() {
-		s.peers.clients().of(index)
+	for _, index := range s.watch.Controls() {
+		s.peers.Client(index)
 	}
 	return s
 }

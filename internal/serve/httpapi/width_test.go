@@ -19,6 +19,7 @@ import (
 	"example.com/levee/internal/ledger/kept"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/peer"
 )
 
 const wideShardSize = 8
@@ -66,7 +67,7 @@ func newWideWith(t *testing.T, shards int, gateways []string) *wide {
 	}
 	w.world = newWorldWith(t, config, 0, func(o *Options) { o.Controls, o.Gateways = urls, func() []string { return gateways } })
 	for _, s := range w.servers {
-		s.peers.patience = time.Hour // so a call that hangs would hold its request up for good
+		s.peers.Patience = time.Hour // so a call that hangs would hold its request up for good
 		t.Cleanup(func() { s.keeper.Close(0) })
 	}
 	w.runFor(30 * time.Second)
@@ -245,7 +246,7 @@ func TestAShardThatHasARevocationRefusesAnActionThatAnotherPassesOn(t *testing.T
 		w.dead[n].Store(n >= wideShardSize/2)
 	}
 	w.revokeAt(w.at, "eve")
-	w.servers[w.at].revisionSync.withEvery(t.Context(), []int{w.at + 1})
+	w.servers[w.at].revisionSync.WithEvery(t.Context(), []int{w.at + 1})
 	for path, body := range map[string]string{
 		"/v1/alarms/" + shown.ID + "/ack": "{}",
 		"/v1/notes":                       fmt.Sprintf(`{"comment": "all is well", "subregions": "%d"}`, here),
@@ -311,10 +312,11 @@ func TestACrowdOfWideRequestsOpensNoMoreConnectionsThanItsShareOfFiles(t *testin
 	const files, crowd = 96, 60
 	w := newWide(t, 8)
 	w.keepRunning()
-	peers := w.servers[w.at].peers
-	peers.files = files
-	peers.current.Store(nil)
-	must(0, peers.redial(w.controls[w.at].Revisions.State()))
+	s := w.servers[w.at]
+	few := peer.New(s.peerOptions())
+	few.Files, few.Patience, few.Failures = files, s.peers.Patience, s.peers.Failures
+	must(0, few.Redial(s.Revisions.State()))
+	s.peers = few
 	c := w.client(w.at)
 	var asking sync.WaitGroup
 	for range crowd {
@@ -339,12 +341,12 @@ func TestAShardRaisesAndEndsTheAlarmsOfADeadRunAndAsksNoFurther(t *testing.T) {
 		w.kill(control)
 	}
 	inBackground(t, s.watchControls)
-	w.eventually("it has raised an alarm for each", func() bool { return len(s.alarmedControls()) == len(dead) })
+	w.eventually("it has raised an alarm for each", func() bool { return len(s.watch.Alarmed()) == len(dead) })
 	for _, control := range dead {
 		w.killed[control].Store(false)
 	}
-	w.eventually("it has closed them", func() bool { return len(s.alarmedControls()) == 0 })
-	w.eventually("it watches only its neighbours again", func() bool { return len(s.controlsToWatch()) == 5 })
+	w.eventually("it has closed them", func() bool { return len(s.watch.Alarmed()) == 0 })
+	w.eventually("it watches only its neighbours again", func() bool { return len(s.watch.Controls()) == 5 })
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for call := range w.calls {

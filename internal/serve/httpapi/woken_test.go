@@ -42,7 +42,7 @@ func TestAnOrderPassedToAWokenReplicaExcusesNoPast(t *testing.T) {
 	w := wokenWorld(t, 2)
 	past := api.Query{Kind: "pressure", Subregions: []int{6}, From: start.Add(time.Minute).Stamp(), To: w.now().Add(-w.plan.Lag).Stamp()}
 	in := sensorAction{Sensor: deadSensor, Action: api.Action{At: w.now().Stamp(), What: api.VerbRetire, Subject: "sensor 261", By: "dana"}}
-	if err := w.servers[0].peers.askShard(t.Context(), 1, shardSensorAction.path(admit.Client{}), in, new(api.Action)); err != nil {
+	if err := w.servers[0].peers.AskShard(t.Context(), 1, shardSensorAction.path(admit.Client{}), in, new(api.Action)); err != nil {
 		t.Fatal(err)
 	}
 	w.eventually("the other replica has the order", func() bool { return len(w.controls[3].Actions()) > 0 })

@@ -1,4 +1,4 @@
-package httpapi
+package peer
 
 import (
 	"slices"
@@ -7,12 +7,45 @@ import (
 
 	"example.com/levee/client"
 	"example.com/levee/internal/gateway"
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/revision"
 )
+
+// Client returns the client of a control process that is known, or by its GatewayIndex that of a gateway.
+func (p *Peers) Client(index int) *client.Client { return p.clients().of(index) }
+
+// ShardClient returns a client that asks whichever process of a shard answers.
+func (p *Peers) ShardClient(shard int) *client.Client { return p.clients().shard(shard) }
+
+// GatewayClient returns a client that asks whichever gateway answers, or nil if there are none.
+func (p *Peers) GatewayClient() *client.Client { return p.clients().toGateways }
+
+// Pass returns the token that the clients show.
+func (p *Peers) Pass() string { return p.clients().token }
+
+// Gateways returns their URLs, by number.
+func (p *Peers) Gateways() []string { return p.clients().config.Gateways }
+
+// Knows reports whether the plan has a control process, and its address is known.
+func (p *Peers) Knows(index int) bool {
+	return index < len(p.clients().config.Servers) && p.Plan.HasControl(index)
+}
+
+// Dialled counts the clients that have been made since the last move or rekey.
+func (p *Peers) Dialled() int {
+	all := p.clients()
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return len(all.made)
+}
+
+// Close ends the idle connections.
+func (p *Peers) Close() { p.clients().close() }
 
 // clients suit one state of the revisions. A move or a rekey has them all made anew. Each is made when it is
 // first needed, so a process pays nothing for the shards that it never calls.
 type clients struct {
-	peers *peers
+	peers *Peers
 	// config is what they are made from, for all processes.
 	config client.Config
 	epoch  int
@@ -27,10 +60,10 @@ type clients struct {
 	made    []*client.Client
 }
 
-func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err error) {
+func (p *Peers) newClients(config client.Config, epoch int) (_ *clients, err error) {
 	all := &clients{peers: p, config: config, epoch: epoch, token: config.Token, byIndex: map[int]*client.Client{}, byShard: map[int]*client.Client{}}
-	if p.identity != nil {
-		if all.token, err = p.identity.Token(epoch); err != nil {
+	if p.Identity != nil {
+		if all.token, err = p.Identity.Token(epoch); err != nil {
 			return nil, err
 		}
 	}
@@ -40,25 +73,25 @@ func (p *peers) newClients(config client.Config, epoch int) (_ *clients, err err
 		}
 	}
 	if gateways := p.gatewaysInOrder(len(config.Gateways)); len(gateways) > 0 {
-		all.toGateways = all.dial(p.patience, max(p.poolSize(), p.files/(4*len(gateways))), gateways...)
+		all.toGateways = all.dial(p.Patience, max(p.poolSize(), p.Files/(4*len(gateways))), gateways...)
 	}
 	return all, nil
 }
 
 // poolSize shares the files among the pools, so that no crowd of wide requests can take those that the store needs.
-func (p *peers) poolSize() int {
+func (p *Peers) poolSize() int {
 	const poolsEach, least, most = 2, 2, 1024 // a process has its own client, and its shard's
-	return min(max(p.files/(poolsEach*p.plan.Controls()), least), most)
+	return min(max(p.Files/(poolsEach*p.Plan.Controls()), least), most)
 }
 
 // gatewaysInOrder returns their indexes, with those of this process's site first. Shards begin with different ones.
-func (p *peers) gatewaysInOrder(gateways int) (indexes []int) {
+func (p *Peers) gatewaysInOrder(gateways int) (indexes []int) {
 	var far []int
 	for i := range gateways {
-		if number := (i + max(0, p.shard)*p.plan.Replicas) % gateways; number%p.plan.Replicas == p.site {
-			indexes = append(indexes, gatewayIndex(number))
+		if number := (i + max(0, p.Shard)*p.Plan.Replicas) % gateways; number%p.Plan.Replicas == p.Site {
+			indexes = append(indexes, GatewayIndex(number))
 		} else {
-			far = append(far, gatewayIndex(number))
+			far = append(far, GatewayIndex(number))
 		}
 	}
 	return append(indexes, far...)
@@ -70,10 +103,10 @@ func (all *clients) dial(patience time.Duration, most int, indexes ...int) *clie
 	addresses := slices.Concat(all.config.Servers, all.config.Gateways)
 	for _, place := range indexes {
 		if place < 0 {
-			place = len(all.config.Servers) + gatewayIndex(place)
+			place = len(all.config.Servers) + GatewayIndex(place)
 		}
 		some.Servers = append(some.Servers, addresses[place])
-		if all.peers.certified {
+		if all.peers.Certified {
 			some.Generations = append(some.Generations, all.config.Generations[place])
 		}
 	}
@@ -82,12 +115,6 @@ func (all *clients) dial(patience time.Duration, most int, indexes ...int) *clie
 	return c
 }
 
-// knows reports whether the plan has a control process, and its address is known.
-func (all *clients) knows(index int) bool {
-	return index < len(all.config.Servers) && all.peers.plan.HasControl(index)
-}
-
-// of returns the client of a control process that is known, or by its gatewayIndex that of a gateway.
 func (all *clients) of(index int) *client.Client {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -101,12 +128,11 @@ func (all *clients) process(index int) *client.Client {
 	return all.byIndex[index]
 }
 
-// shard returns a client that asks whichever process of a shard answers.
 func (all *clients) shard(shard int) *client.Client {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if p := all.peers; all.byShard[shard] == nil {
-		all.byShard[shard] = all.dial(p.plan.Deadline+25*time.Millisecond, p.poolSize(), gateway.InOrder(p.plan, shard, p.site)...)
+		all.byShard[shard] = all.dial(p.Plan.Deadline+25*time.Millisecond, p.poolSize(), gateway.InOrder(p.Plan, shard, p.Site)...)
 	}
 	return all.byShard[shard]
 }
@@ -117,4 +143,10 @@ func (all *clients) close() {
 	for _, c := range all.made {
 		c.Close()
 	}
+}
+
+// TokenEpoch rises whenever a control process or a gateway is rekeyed, since whoever captured that
+// process has seen the others' tokens.
+func TokenEpoch(state *revision.State) int {
+	return state.Epoch(string(message.Control)) + state.Epoch(string(message.Gateway)) - int(state.Era) // each counts the era
 }

@@ -1,4 +1,4 @@
-package httpapi
+package peer
 
 import (
 	"context"
@@ -11,38 +11,42 @@ import (
 	"example.com/levee/internal/proto/revision"
 )
 
-// revisionSync exchanges revisions with the other control processes. They also spread by way of
+// Sync exchanges revisions with the other control processes. They also spread by way of
 // the storage nodes' links, but this has a revoked token refused everywhere by the time that the
 // operator is answered, whatever storage is down.
 //
 // Each side only ever adds signed revisions to its book, so an exchange may be repeated,
 // interrupted or overtaken without harm.
-type revisionSync struct {
-	peers *peers
+type Sync struct {
+	peers *Peers
 	book  *revision.Book
 	// wake is called after the book may have changed.
 	wake func()
 }
 
-func (r revisionSync) add(signed []revision.Signed) error {
+// NewSync returns the Sync of a book. wake is called after that may have changed.
+func NewSync(peers *Peers, book *revision.Book, wake func()) Sync { return Sync{peers, book, wake} }
+
+// Add takes some revisions into the book.
+func (r Sync) Add(signed []revision.Signed) error {
 	defer r.wake()
 	return r.book.Add(signed...)
 }
 
-// errUnsaved means that a control process has the revisions, but not on its disk.
-var errUnsaved = errors.New("it cannot save the revisions")
+// ErrUnsaved means that a control process has the revisions, but not on its disk.
+var ErrUnsaved = errors.New("it cannot save the revisions")
 
-// with exchanges revisions with another control process, until each has all that the other had at the
+// With exchanges revisions with another control process, until each has all that the other had at the
 // start. It returns this process's state at the start, which the other now has on disk.
-func (r revisionSync) with(ctx context.Context, index int) (*revision.State, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.peers.patience)
+func (r Sync) With(ctx context.Context, index int) (*revision.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.peers.Patience)
 	defer cancel()
 	var note revision.Note
 	mine := note.Stamp(r.book) // mostly the digests show that there is nothing to list
 	theirs, err := r.sendNote(ctx, index, &note)
 	for wanted := theirs.Have; err == nil && theirs.Digest != note.Digest; {
 		note = revision.Note{List: true}
-		note.Revisions, _ = mine.Beyond(theirs.Have, maxRevisions/4)
+		note.Revisions, _ = mine.Beyond(theirs.Have, MaxRevisions/4)
 		state := note.Stamp(r.book)
 		if note.Revisions == nil && !state.Lacks(wanted) {
 			break
@@ -51,7 +55,7 @@ func (r revisionSync) with(ctx context.Context, index int) (*revision.State, err
 		theirs, err = r.sendNote(ctx, index, &note)
 	}
 	if err == nil && theirs.Unsaved {
-		err = errUnsaved
+		err = ErrUnsaved
 	}
 	if err != nil {
 		return nil, err
@@ -60,21 +64,21 @@ func (r revisionSync) with(ctx context.Context, index int) (*revision.State, err
 }
 
 // sendNote returns another control process's reply, whose revisions it has taken.
-func (r revisionSync) sendNote(ctx context.Context, index int, note *revision.Note) (theirs revision.Note, err error) {
-	if err := r.peers.askProcess(ctx, index, exchangePath, note, &theirs); err != nil {
+func (r Sync) sendNote(ctx context.Context, index int, note *revision.Note) (theirs revision.Note, err error) {
+	if err := r.peers.AskProcess(ctx, index, ExchangePath, note, &theirs); err != nil {
 		return theirs, err
 	}
-	return theirs, r.add(theirs.Revisions)
+	return theirs, r.Add(theirs.Revisions)
 }
 
-// withEach runs an exchange with each of some processes, all at once, and returns each one's error by index.
-func (r revisionSync) withEach(ctx context.Context, others []int) map[int]error {
+// WithEach runs an exchange with each of some processes, all at once, and returns each one's error by index.
+func (r Sync) WithEach(ctx context.Context, others []int) map[int]error {
 	ended := map[int]error{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, index := range others {
 		asking.Go(func() {
-			_, err := r.with(ctx, index)
+			_, err := r.With(ctx, index)
 			mu.Lock()
 			defer mu.Unlock()
 			ended[index] = err
@@ -84,23 +88,23 @@ func (r revisionSync) withEach(ctx context.Context, others []int) map[int]error 
 	return ended
 }
 
-// storedByAny reports whether another process that has a state's revisions has seen them reach a storage node.
-func (r revisionSync) storedByAny(ctx context.Context, state *revision.State) bool {
-	return r.anySays(ctx, r.peers.others(), func(theirs *revision.Note) bool {
+// StoredByAny reports whether another process that has a state's revisions has seen them reach a storage node.
+func (r Sync) StoredByAny(ctx context.Context, state *revision.State) bool {
+	return r.anySays(ctx, r.peers.Others(), func(theirs *revision.Note) bool {
 		missing, _ := state.Beyond(theirs.Have, 0)
 		return theirs.InStorage && missing == nil
 	})
 }
 
-// vouchedBy reports whether one of some processes that has caught up has no revision that this one then lacks.
-func (r revisionSync) vouchedBy(ctx context.Context, others []int) bool {
+// VouchedBy reports whether one of some processes that has caught up has no revision that this one then lacks.
+func (r Sync) VouchedBy(ctx context.Context, others []int) bool {
 	return r.anySays(ctx, others, func(theirs *revision.Note) bool { return theirs.Current && !r.book.State().Lacks(theirs.Have) })
 }
 
 // anySays has some other processes list their revisions, and send those that this one lacks. It reports whether any reply
 // passes a test. It waits for them all, since the quickest may have missed a revision that another has.
-func (r revisionSync) anySays(ctx context.Context, others []int, test func(theirs *revision.Note) bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, r.peers.patience)
+func (r Sync) anySays(ctx context.Context, others []int, test func(theirs *revision.Note) bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, r.peers.Patience)
 	defer cancel()
 	note := revision.Note{List: true, Have: r.book.State().IDs()} // it has no digest, so every reply has a list
 	var passed atomic.Bool
@@ -116,19 +120,19 @@ func (r revisionSync) anySays(ctx context.Context, others []int, test func(their
 	return passed.Load()
 }
 
-// withAll is withEvery for all the other processes. The gateways are told too, but their disks confirm nothing.
-func (r revisionSync) withAll(ctx context.Context) (unreached []int) {
+// WithAll is WithEvery for all the other processes. The gateways are told too, but their disks confirm nothing.
+func (r Sync) WithAll(ctx context.Context) (unreached []int) {
 	var telling sync.WaitGroup
 	defer telling.Wait()
-	for number := range r.peers.clients().config.Gateways {
-		telling.Go(func() { _, _ = r.with(ctx, gatewayIndex(number)) }) // one that is missed sees it in a pulse
+	for number := range r.peers.Gateways() {
+		telling.Go(func() { _, _ = r.With(ctx, GatewayIndex(number)) }) // one that is missed sees it in a pulse
 	}
-	return r.withEvery(ctx, r.peers.others())
+	return r.WithEvery(ctx, r.peers.Others())
 }
 
-// withEvery runs an exchange with some processes, and returns those that did not put the revisions on disk.
-func (r revisionSync) withEvery(ctx context.Context, others []int) (unreached []int) {
-	ended := r.withEach(ctx, others)
+// WithEvery runs an exchange with some processes, and returns those that did not put the revisions on disk.
+func (r Sync) WithEvery(ctx context.Context, others []int) (unreached []int) {
+	ended := r.WithEach(ctx, others)
 	maps.DeleteFunc(ended, func(_ int, err error) bool { return err == nil })
 	return slices.Sorted(maps.Keys(ended))
 }

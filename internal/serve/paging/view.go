@@ -1,4 +1,4 @@
-package httpapi
+package paging
 
 import (
 	"slices"
@@ -11,40 +11,43 @@ import (
 
 // alarmViews gives the webhook the alarms of this shard. It asks no other process.
 type alarmViews struct {
-	server  *Server
+	pager   *Pager
 	started time.Time
 	// shown has the alarms of the last view, so that only those with news are described again.
 	shown map[*alarm.Listed]*api.Alarm
 }
 
-func (s *Server) newAlarmViews() *alarmViews { return &alarmViews{server: s, started: time.Now()} }
+// NewViews returns what gives a sender the shard's alarms as they are at each call.
+func (p *Pager) NewViews() func() webhook.View {
+	return (&alarmViews{pager: p, started: time.Now()}).present
+}
 
 func (views *alarmViews) present() webhook.View {
-	s := views.server
-	now := s.Now()
-	if verdict, by := s.Node.Clock(now); verdict.Wrong() {
+	p := views.pager
+	now := p.o.Now()
+	if verdict, by := p.o.Node.Clock(now); verdict.Wrong() {
 		now = now.Add(-by)
 	}
-	v := webhook.View{Now: now.Stamp(), Era: int(s.Node.Revisions.State().Era)}
-	if s.disowned() {
+	v := webhook.View{Now: now.Stamp(), Era: int(p.o.Node.Revisions.State().Era)}
+	if p.disowned() {
 		return v
 	}
 	if v.Era != 0 {
-		_, began := s.Node.Eras()
+		_, began := p.o.Node.Eras()
 		v.EraBegan = began[0].Stamp()
 	}
-	ready, index := s.Node.Ready(), s.Node.Alarms()
+	ready, index := p.o.Node.Ready(), p.o.Node.Alarms()
 	recent, _, _ := index.Select(alarm.Query{Window: api.Window{From: now.Add(-webhook.Recent).Stamp()}}) // it has no cursor
 	v.Alarms = views.describe(recent)
 	if !ready {
 		// Any alarm but an open danger that this start has judged may have closed long ago, in a record that is still unread.
-		judged := s.Node.Recorded()
+		judged := p.o.Node.Recorded()
 		v.Alarms = slices.DeleteFunc(v.Alarms, func(a *api.Alarm) bool {
 			return a.Kind != api.Danger || a.Closed != nil || !slices.ContainsFunc(a.Affected, func(n int) bool { return slices.Contains(judged, n) })
 		})
 		return v
 	}
-	v.Began = s.Node.Deliveries().Began(time.Since(views.started)).Stamp()
+	v.Began = p.o.Node.Deliveries().Began(time.Since(views.started)).Stamp()
 	v.Find = func(id string) *api.Alarm {
 		if found, _, _ := index.Select(alarm.Query{ID: id}); len(found) > 0 && found[0].Alarm().ID == id {
 			return found[0].Alarm()
@@ -61,7 +64,7 @@ func (views *alarmViews) describe(listed []*alarm.Listed) (alarms []*api.Alarm) 
 		a := before[l]
 		if a == nil {
 			a = new(*l.Alarm())
-			views.server.Plan.InForce().Map().Locate(a)
+			views.pager.o.Plan.InForce().Map().Locate(a)
 		}
 		views.shown[l], alarms = a, append(alarms, a)
 	}
@@ -70,4 +73,4 @@ func (views *alarmViews) describe(listed []*alarm.Listed) (alarms []*api.Alarm) 
 
 // disowned reports whether the process has been replaced or removed while it was away. It hears nobody, so
 // it cannot read that in the revisions. Its alarms would be in no other's records, and nothing would end them.
-func (s *Server) disowned() bool { return s.webhookAddress.refused.Load() && s.Node.Alone() }
+func (p *Pager) disowned() bool { return p.refused.Load() && p.o.Node.Alone() }
