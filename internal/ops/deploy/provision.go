@@ -145,7 +145,7 @@ func requireUnused(path string) error {
 // commit makes the keys durable, and then the manifest that says they exist.
 // The first can take seconds on a busy disk, so the start is set after it.
 func (d *Directory) commit() error {
-	if err := files.SyncFilesystem(d.Path); err != nil {
+	if err := files.SyncTree(d.Path); err != nil {
 		return err
 	}
 	if d.Plan.Start == 0 {

@@ -104,15 +104,15 @@ func (d *Directory) writeShares(ctx context.Context, field FieldReader, fill fun
 		}
 		shares = append(shares, share)
 	}
-	if err := errors.Join(fill(), files.SyncFilesystem(d.Path)); err != nil {
+	if err := errors.Join(fill(), files.SyncTree(d.Path)); err != nil {
 		return err
 	}
 	for _, share := range shares {
-		if err := files.WriteChecked(share.File(ManifestFile), share.manifest); err != nil {
+		if err := errors.Join(files.WriteChecked(share.File(ManifestFile), share.manifest), files.Sync(share.Path)); err != nil {
 			return err
 		}
 	}
-	return files.SyncFilesystem(d.Path)
+	return nil
 }
 
 // remove undoes Create for several machines.

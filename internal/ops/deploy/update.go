@@ -48,6 +48,9 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 		if err != nil {
 			return nil, err
 		}
+		if !slices.Contains(Roles, who.Role) { // its name becomes a path
+			return nil, fmt.Errorf("the share has keys for %q, which is no process", who)
+		}
 		if held, err := d.ReadKeys(who); err == nil && !k.replaces(held) {
 			continue
 		}
@@ -78,10 +81,22 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 	if err != nil || !d.Spread() && !u.Manifest.follows(held) || whole && sameJSON(held, u.Manifest) {
 		return rekeyed, err
 	}
-	if err := files.SyncFilesystem(d.Path); err != nil {
+	if err := d.syncFolders(rekeyed); err != nil {
 		return nil, err
 	}
 	return rekeyed, d.writeManifest(u.Manifest)
+}
+
+// syncFolders makes durable the names in some processes' folders, and in those above them. Each file was synced as it was written.
+func (d *Directory) syncFolders(processes []message.Addr) (err error) {
+	folders := []string{"."}
+	for _, who := range processes {
+		folders = append(folders, string(who.Role), ProcessDir(who))
+	}
+	for _, folder := range slices.Compact(slices.Sorted(slices.Values(folders))) {
+		err = errors.Join(err, files.Sync(d.File(folder)))
+	}
+	return err
 }
 
 // ofControl reports whether the keys are a control process's.

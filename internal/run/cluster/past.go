@@ -56,7 +56,7 @@ func givePast(ctx context.Context, dir *deploy.Directory, sc scenario.Scenario, 
 		return err
 	}
 	var opened []*pebbledisk.Disk
-	defer func() { err = errors.Join(err, closeAll(opened), files.SyncFilesystem(dir.Path)) }()
+	defer func() { err = errors.Join(err, closeAll(opened), files.SyncTree(dir.Path)) }()
 	for n := range dir.Plan.Subregions() {
 		d, err := pebbledisk.Open(dir.DataDir(message.Addr{Role: message.Storage, Index: n}), pebbledisk.Options{FS: pebbledisk.Unsynced, Large: true, Few: true, Synced: func(uint64) {}, Fail: func(err error) {
 			fmt.Fprintf(os.Stderr, "levee: cannot write the past of storage %d: %v\n", n, err)
@@ -72,7 +72,7 @@ func givePast(ctx context.Context, dir *deploy.Directory, sc scenario.Scenario, 
 	// Time has passed meanwhile, and passes while that is made up for. Each round is far shorter than the last.
 	for err == nil && time.Until(sc.Present(dir.Plan).UTC()) < dir.Lead()*3/4 {
 		sc.Past.Overrun = (roster.TimeOf(time.Now().Add(dir.Lead())).Sub(dir.Plan.Start) - sc.Past.For).Truncate(time.Millisecond)
-		err = errors.Join(w.Extend(ctx, sc.Present(dir.Plan)), files.SyncFilesystem(dir.Path))
+		err = errors.Join(w.Extend(ctx, sc.Present(dir.Plan)), files.SyncTree(dir.Path))
 	}
 	if err != nil {
 		return err

@@ -210,7 +210,7 @@ func (c *Cluster) takeStore(_ http.ResponseWriter, r *http.Request) error {
 	if deploy.HasStore(who) {
 		err = pebbledisk.Verify(arriving)
 	}
-	if err := errors.Join(err, files.SyncFilesystem(arriving)); err != nil {
+	if err := errors.Join(err, files.SyncTree(arriving)); err != nil {
 		return err
 	}
 	return pebbledisk.Install(arriving, store)
