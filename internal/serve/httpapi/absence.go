@@ -40,9 +40,11 @@ func (s *Server) checkAfterAbsence(c *call, r route) error {
 	if c.role == operator && s.isPeer(c) {
 		return nil
 	}
-	if s.isGateway() {
-		return s.checkAtGateway(c)
-	}
+	return s.own.checkAfterAbsence(c, r)
+}
+
+// checkAtShard is checkAfterAbsence for a control process.
+func (s *Server) checkAtShard(c *call, r route) error {
 	if !s.Node.Ready() && !s.Node.ToldRevisions() {
 		return s.notReady()
 	}

@@ -28,7 +28,7 @@ func (s *Server) refuseOnWrongClock(c *call, path string) error {
 	if servedOnWrongClock[path] && s.Node.Isolated() {
 		patience = 0 // storage will not tell it the time
 	}
-	now, err := s.checkedWithin(patience)
+	now, err := s.checkedByStorage(patience)
 	if c.date = now; err == nil {
 		return nil
 	}
@@ -93,14 +93,12 @@ func (s *Server) checkClockAfterSleep(ctx context.Context) error {
 
 // checkedNow reads the clock, and fails unless it is in step. After a jump it
 // gives the storage nodes a deadline to say so.
-func (s *Server) checkedNow() (roster.Time, error) { return s.checkedWithin(s.verdictPatience()) }
+func (s *Server) checkedNow() (roster.Time, error) { return s.own.checkedWithin(s.verdictPatience()) }
 
 func (s *Server) verdictPatience() time.Duration { return s.Plan.Deadline + s.own.RoundTrip() }
 
-func (s *Server) checkedWithin(patience time.Duration) (roster.Time, error) {
-	if s.isGateway() {
-		return s.Now(), s.unreadyGateway()
-	}
+// checkedByStorage is checkedWithin for a control process.
+func (s *Server) checkedByStorage(patience time.Duration) (roster.Time, error) {
 	const poll = 5 * time.Millisecond
 	for waited := time.Duration(0); ; waited += poll {
 		now := s.Now()

@@ -18,10 +18,7 @@ func (s *Server) controlStates() []api.Control {
 			*c = s.ownState()
 		}
 		c.Shard, c.URL = s.Plan.Serves(c.Control), s.peers.AddressOf(c.Control)
-		if s.isGateway() {
-			continue
-		}
-		if refusal := s.Node.OtherRelease(message.ControlAddr(c.Control)); refusal != "" {
+		if refusal := s.own.refusedAs(message.ControlAddr(c.Control)); refusal != "" {
 			c.State, c.Reason = api.ControlIsDown, refusal
 		}
 	}
@@ -29,7 +26,7 @@ func (s *Server) controlStates() []api.Control {
 }
 
 func (s *Server) ownState() api.Control {
-	own := api.Control{Control: s.Index, State: api.ControlUp, Troubles: s.ownVitals().Troubles}
+	own := api.Control{Control: s.Index, State: api.ControlUp, Troubles: s.own.vitals().Troubles}
 	if p := asProblem(s.unready()); p != nil {
 		own.State, own.Reason = api.ControlNotReady, p.Detail
 	} else if severed := s.severed(); len(severed) > 0 && s.fan.Reach().TwinGivesMore(s.Index, s.shard, api.Span(0, s.Plan.Shards()-1), false) { // the last that runs is up

@@ -35,7 +35,7 @@ func (w *world) addGateway(t *testing.T) int {
 	web.Start()
 	t.Cleanup(web.Close)
 	t.Cleanup(gateway.Close)
-	inBackground(t, gateway.watchNetwork)
+	inBackground(t, gateway.own.run)
 	w.eventually("the gateway is ready", gateway.Ready)
 	w.web = append(w.web, web)
 	return len(w.web) - 1

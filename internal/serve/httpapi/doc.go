@@ -1,6 +1,10 @@
-// Package httpapi is the HTTP API of a control process, and of a gateway: see gateway.go. Any of them takes any request. It answers
-// for its own shard, and asks the others through a gateway's core: see fanout.go, and question.go for their side. What is
-// another's business it passes on: see pass_on.go.
+// Package httpapi has the routes of the HTTP API, and their handlers. A control process and a gateway both serve it, and
+// process.go has all that differs between them. Any server takes any request. It answers for its own shard, and asks the
+// others through a gateway's core: see fanout.go, and question.go for their side. What is another's business it passes
+// on: see pass_on.go.
+//
+// Whole jobs lie beside it: package peer knows the other servers, stream runs the standing queries, paging posts the
+// alarms, keeper keeps answers, admit shares out the server, and export writes the formats.
 //
 // Invariants:
 //   - All parts of an answer have one window and one watermark, which the process that took the request

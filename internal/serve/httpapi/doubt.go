@@ -75,17 +75,8 @@ func (s *Server) mayLack(c *call, unreachable []int) []int {
 	return unreachable
 }
 
-// knowsTokens reads the clock first, since that is how a process finds that it has been paused.
-func (s *Server) knowsTokens() bool {
-	if s.isGateway() {
-		return s.absences.heard.Load() >= s.absent() && s.view.ReachesShard()
-	}
-	s.Node.Clock(s.Now())
-	return s.knowsRevisions() && len(s.presentDoubts()) == 0
-}
-
 func (s *Server) knowsRevisions() bool {
-	return !s.isGateway() && s.Node.KnowsRevisions() && len(s.unheardSinceLoss()) == 0
+	return s.own.KnowsRevisions() && len(s.unheardSinceLoss()) == 0
 }
 
 // refuseUnheardOf refuses for now a token that the process may have yet to learn of, or returns nil.
@@ -94,7 +85,7 @@ func (s *Server) refuseUnheardOf(c *call) error {
 	token := tokenOf(c.Request)
 	hash := revision.HashOf(token)
 	ended := hash == revision.HashOf(s.Token) || hash == revision.HashOf(s.ViewerToken) || s.Revisions.State().HasIssued(hash)
-	if _, peer := s.peerTokens.open(token); token == "" || ended || peer || s.knowsTokens() {
+	if _, peer := s.peerTokens.open(token); token == "" || ended || peer || s.own.knowsTokens() {
 		return nil
 	}
 	if s.askingAboutToken.TryLock() {

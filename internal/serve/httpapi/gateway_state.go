@@ -1,20 +1,20 @@
 package httpapi
 
 import (
-	"context"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/release"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/peer"
 	"example.com/levee/internal/shard/clock"
 )
 
-// clockAtGateway returns what a status says of the gateway's clock.
-func (s *Server) clockAtGateway() api.ClockStatus {
-	ahead := s.view.ClockAhead()
+// clock returns what a status says of the gateway's clock.
+func (p gatewayProcess) clock() api.ClockStatus {
+	ahead := p.view.ClockAhead()
 	verdict, way := clock.Fast, "ahead of"
 	switch {
 	case ahead == 0:
@@ -23,16 +23,15 @@ func (s *Server) clockAtGateway() api.ClockStatus {
 		verdict, way = clock.Slow, "behind"
 	}
 	return api.ClockStatus{State: verdict.String(), OffsetSeconds: ahead.Seconds(),
-		Reason: fmt.Sprintf("the clock of %v is about %v %s the control processes'", s.addr(), ahead.Abs().Round(time.Second), way)}
+		Reason: fmt.Sprintf("the clock of %v is about %v %s the control processes'", p.addr(), ahead.Abs().Round(time.Second), way)}
 }
 
-// unreadyGateway is unready for a gateway.
-func (s *Server) unreadyGateway() error {
+func (p gatewayProcess) unready() error {
 	switch {
-	case !s.view.ReachesShard():
-		return problem(http.StatusServiceUnavailable, "%v reaches no control process that is ready: ask another server", s.addr())
-	case s.view.ClockAhead() != 0:
-		return problem(http.StatusServiceUnavailable, "%s: ask another server", s.clockAtGateway().Reason)
+	case !p.view.ReachesShard():
+		return problem(http.StatusServiceUnavailable, "%v reaches no control process that is ready: ask another server", p.addr())
+	case p.view.ClockAhead() != 0:
+		return problem(http.StatusServiceUnavailable, "%s: ask another server", p.clock().Reason)
 	}
 	return nil
 }
@@ -43,7 +42,7 @@ func (s *Server) gatewayStates() (all []api.Gateway) {
 		g := api.Gateway{Gateway: number, URL: s.peers.AddressOf(peer.GatewayIndex(number)), State: seen.State, Reason: seen.Reason}
 		if peer.GatewayIndex(number) == s.Index {
 			g.State, g.Reason = api.ControlUp, ""
-			if refusal := asProblem(s.unreadyGateway()); refusal != nil {
+			if refusal := asProblem(s.unready()); refusal != nil {
 				g.State, g.Reason = api.ControlNotReady, refusal.Detail
 			}
 		}
@@ -52,10 +51,12 @@ func (s *Server) gatewayStates() (all []api.Gateway) {
 	return all
 }
 
-// watchNetwork runs the loops that only a gateway has, until ctx ends.
-func (s *Server) watchNetwork(ctx context.Context) {
-	var background sync.WaitGroup
-	defer background.Wait()
-	background.Go(func() { s.followOpenAlarms(ctx) })
-	s.view.Run(ctx)
+func (p gatewayProcess) checkedWithin(time.Duration) (roster.Time, error) {
+	return p.s.Now(), p.unready()
+}
+
+func (gatewayProcess) vitals() api.Vitals { return api.Vitals{Version: release.Version()} }
+
+func (p gatewayProcess) describe(status *api.Status) {
+	status.Control, status.Gateway, status.Clock = -1, new(p.addr().Index), p.clock()
 }

@@ -60,8 +60,8 @@ func newNation(t *testing.T, shards int) *nation {
 		g.web.Start()
 		t.Cleanup(g.web.Close)
 		t.Cleanup(g.Close)
-		t.Cleanup(g.feeds.close)
-		inBackground(t, g.watchNetwork)
+		t.Cleanup(g.endStreams)
+		inBackground(t, g.own.run)
 	}
 	for i := range w.gateways {
 		w.eventually("the gateway knows that every control process is up", func() bool {
@@ -300,7 +300,7 @@ func TestAWideStreamThroughAGatewayLosesNoRowWhenAReplicaDies(t *testing.T) {
 		if got := slices.DeleteFunc(slices.Clone(a.Readings), func(r api.Reading) bool { return r.Time > a.Watermark }); !reflect.DeepEqual(got, want) {
 			t.Errorf("it has %d rows of %d", len(got), len(want))
 		}
-		if w.servers[w.at].feeds.queries() > 1 {
+		if w.servers[w.at].feeds.Queries() > 1 {
 			t.Error("the control process runs more than its own shard's part")
 		}
 		return

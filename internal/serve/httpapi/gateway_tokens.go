@@ -17,8 +17,9 @@ import (
 // witnesses is how many control processes a gateway asks at once whether it has all the revisions.
 const witnesses = 3
 
-// checkAtGateway is checkAfterAbsence for a gateway. After a start or a pause it takes no token until a control process has brought it up to date.
-func (s *Server) checkAtGateway(c *call) error {
+// checkAfterAbsence takes no token after a start or a pause, until a control process has brought the gateway up to date.
+func (p gatewayProcess) checkAfterAbsence(c *call, _ route) error {
+	s := p.s
 	a, came := &s.absences, time.Now()
 	if a.heard.Load() < s.absent() {
 		a.asking.Lock()
@@ -36,19 +37,19 @@ func (s *Server) checkAtGateway(c *call) error {
 	return problem(http.StatusServiceUnavailable, "%v has just started or was stalled, and has yet to hear whether the token has been revoked: ask another server", s.addr())
 }
 
-// vouched reports whether a process that has caught up has no revision that this one then lacks. A control
-// process asks those nearby, and a gateway the fittest few.
-func (s *Server) vouched(ctx context.Context) bool {
-	if !s.isGateway() {
-		return s.revisionSync.VouchedBy(ctx, s.peers.Near())
-	}
-	states := slices.DeleteFunc(s.fan.Reach().States, func(state gateway.State) bool { return !state.Heard || state.Rank >= message.Asleep })
+func (p gatewayProcess) knowsTokens() bool {
+	return p.s.absences.heard.Load() >= p.s.absent() && p.view.ReachesShard()
+}
+
+// vouchers returns the fittest few.
+func (p gatewayProcess) vouchers() []int {
+	states := slices.DeleteFunc(p.s.fan.Reach().States, func(state gateway.State) bool { return !state.Heard || state.Rank >= message.Asleep })
 	slices.SortStableFunc(states, func(a, b gateway.State) int { return cmp.Compare(a.Rank, b.Rank) })
 	var fittest []int
 	for _, state := range states[:min(witnesses, len(states))] {
 		fittest = append(fittest, state.Control)
 	}
-	return s.revisionSync.VouchedBy(ctx, fittest)
+	return fittest
 }
 
 // A process whose pass is from before a rekey is refused, and a gateway has no other link by which to hear of the rekey.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/net/transport"
+	"example.com/levee/internal/serve/buffers"
 )
 
 // net/http writes the first 4 KB of a response by themselves, and TLS each 16 KB after that. Every write
@@ -88,8 +89,8 @@ func (c *gatheringConn) reuse(sent []byte) {
 // gather calls write, which has about so many bytes, and then sends what that has written. After a failure the connection is closed.
 func (c *gatheringConn) gather(size int, write func() error) error {
 	const headers = 2 << 10
-	room := takeBuffer(min(size+headers, mostGathered))
-	defer returnBuffer(room)
+	room := buffers.Take(min(size+headers, mostGathered))
+	defer buffers.Return(room)
 	c.mu.Lock()
 	c.room, c.held = *room, *room
 	c.mu.Unlock()

@@ -16,10 +16,9 @@ func (s *Server) notReady() error {
 	return problem(http.StatusServiceUnavailable, "control %d is catching up after a start: ask another, or try again shortly", s.Index)
 }
 
-// unready returns why a client should ask another control process, or nil if this one can serve.
-func (s *Server) unready() error {
+// unreadyShard is unready for a control process.
+func (s *Server) unreadyShard() error {
 	switch {
-	case s.isGateway():
 	case !s.Node.Ready():
 		return s.notReady()
 	case s.Node.Limping():
@@ -59,10 +58,10 @@ func (s *Server) describeReadiness(h http.Header) error {
 		return err
 	}
 	h.Set(peer.StartHeader, s.peers.States.OwnStart)
-	if troubles := s.ownVitals().Troubles; troubles != 0 {
+	if troubles := s.own.vitals().Troubles; troubles != 0 {
 		h.Set(peer.TroublesHeader, strconv.Itoa(int(troubles)))
 	}
-	if !s.isGateway() && s.Node.MayHaveLostRevisions() {
+	if s.own.MayHaveLostRevisions() {
 		h.Set(peer.RefilledHeader, "true")
 	}
 	return nil

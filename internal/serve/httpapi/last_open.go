@@ -72,7 +72,7 @@ func (s *Server) followOpenAlarms(ctx context.Context) {
 func (s *Server) askForOpenAlarms(ctx context.Context) {
 	var watched []int
 	for shard := range s.Plan.Shards() {
-		if shard != s.shard && (s.isGateway() || s.peers.IsBeside(shard)) {
+		if shard != s.shard && s.peers.Watches(shard) {
 			watched = append(watched, s.subregionsOf(shard)[0])
 		}
 	}

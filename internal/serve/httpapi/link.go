@@ -26,7 +26,7 @@ func (s *Server) replicasToAsk(shard int) []int { return gateway.InOrder(s.Plan,
 
 // dialLink is a frames.Dial.
 func (s *Server) dialLink(ctx context.Context, control int, down io.Reader) (io.ReadCloser, error) {
-	if s.Node != nil && control == s.Index {
+	if control == s.Index {
 		return frames.Loop(ctx, shardEnd{s}, down), nil
 	}
 	if !s.peers.Knows(control) {

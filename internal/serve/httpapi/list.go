@@ -7,6 +7,7 @@ import (
 	"net/url"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/serve/buffers"
 	"example.com/levee/internal/serve/export"
 )
 
@@ -60,8 +61,8 @@ func writeList[T, Shown any](c *call, name string, list []T, show func(T) Shown,
 		}
 	}
 	// Consoles ask every second, and each collection of their garbage must pass over years of alarms.
-	buf, shown := takeBuffer(2*export.Piece), new(Shown)
-	defer returnBuffer(buf)
+	buf, shown := buffers.Take(2*export.Piece), new(Shown)
+	defer buffers.Return(buf)
 	out := bytes.NewBuffer(append(*buf, `{"`+name+`":[`...))
 	encoder := json.NewEncoder(out)
 	for i := range list {

@@ -12,6 +12,7 @@ import (
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/buffers"
 	"example.com/levee/internal/serve/export"
 )
 
@@ -124,7 +125,7 @@ func (c *call) cutOff(out *export.Long, why error) error {
 // textOf returns the function that makes a piece of some rows, and writeTo the one that sends it.
 func textOf(out *export.Long) func([]api.Reading) (piece, error) {
 	return func(rows []api.Reading) (p piece, err error) {
-		p = piece{rows: len(rows), buf: takeBuffer(pieceText)}
+		p = piece{rows: len(rows), buf: buffers.Take(pieceText)}
 		p.text, err = out.AppendRows(*p.buf, rows)
 		return p, err
 	}
@@ -132,7 +133,7 @@ func textOf(out *export.Long) func([]api.Reading) (piece, error) {
 
 func writeTo(out *export.Long) func(piece) error {
 	return func(p piece) error {
-		defer returnBuffer(p.buf)
+		defer buffers.Return(p.buf)
 		return out.Write(p.text, p.rows)
 	}
 }

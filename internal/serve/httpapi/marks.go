@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/gateway"
 	"example.com/levee/internal/proto/message"
 	linkend "example.com/levee/internal/shard/outlet"
 )
@@ -38,9 +37,7 @@ func (m marks) markLabel(l *api.Labeling) {
 
 // marksOf takes the doubtedShards of the answer's call.
 func (s *Server) marksOf(a *api.Answer, doubtedShards []int) (m marks) {
-	if !s.isGateway() {
-		m.own = s.judge.Of(s.Now(), a)
-	}
+	m.own = s.own.verdictOn(a)
 	if a.Label != api.Unavailable || s.Plan.Shards() == 1 {
 		return m
 	}
@@ -83,17 +80,8 @@ func (s *Server) mark(c *call, a *api.Answer) (status int) {
 	return http.StatusServiceUnavailable
 }
 
-// severed returns the other shards that this process has lost, but another may reach. A control process goes by
-// its twins, and a gateway by the processes beside the shard.
-func (s *Server) severed() []int {
-	return s.fan.Reach().Severed(func(witness gateway.State, shard int) bool {
-		if s.isGateway() {
-			apart := (witness.Shard - shard + s.Plan.Shards()) % s.Plan.Shards()
-			return apart == 1 || apart == s.Plan.Shards()-1
-		}
-		return shard != s.shard && witness.Shard == s.shard && witness.Control != s.Index
-	})
-}
+// severed returns the other shards that this process has lost, but another may reach.
+func (s *Server) severed() []int { return s.fan.Reach().Severed(s.own.isWitness) }
 
 // listLacksShard reports whether a list is about a shard that another replica may reach. The status always is, since it says how the process fares.
 func (s *Server) listLacksShard(c *call, r route) bool {

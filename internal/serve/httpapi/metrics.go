@@ -48,8 +48,8 @@ func newMetrics(s *Server) *metrics {
 	m.gauge("levee_controls_out", "Control processes that this one watches, and finds down or not ready, whether or not their alarms are cleared.", func() int {
 		return len(slices.DeleteFunc(s.controlStates(), func(c api.Control) bool { return !peer.IsOut(c) }))
 	})
-	m.gauge("levee_streams", "Streams that are open.", s.feeds.streams)
-	m.gauge("levee_stream_queries", "Different queries among the open streams.", s.feeds.queries)
+	m.gauge("levee_streams", "Streams that are open.", s.feeds.Streams)
+	m.gauge("levee_stream_queries", "Different queries among the open streams.", s.feeds.Queries)
 	answers := counters("levee_answers_total", "Answers, by label.", "label")
 	for _, label := range []api.Label{api.Complete, api.GapsExplained, api.Suspect, api.Unavailable} {
 		m.answers[label] = answers.WithLabelValues(string(label))

@@ -210,7 +210,7 @@ func (s *Server) andRefilled(silent []int) []int {
 			all = append(all, index)
 		}
 	}
-	if !s.isGateway() && s.Node.MayHaveLostRevisions() {
+	if s.own.MayHaveLostRevisions() {
 		all = append(all, s.Index)
 	}
 	return all

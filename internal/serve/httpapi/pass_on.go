@@ -17,6 +17,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/serve/buffers"
 	"example.com/levee/internal/serve/export"
 	"example.com/levee/internal/serve/problems"
 )
@@ -44,6 +45,18 @@ func (c *call) host() string {
 		return host + " for " + c.Request.Header.Get(passedForHeader)
 	}
 	return host
+}
+
+// gatheredPaths are those whose replies a server puts together from the shards' parts, with no shard of its own.
+var gatheredPaths = map[string]bool{
+	"/v1/readings": true, "/v1/readings/stream": true, "/v1/overview": true, "/v1/series": true, "/v1/latest": true,
+	"/v1/status": true, consoleStatusPath: true, "/v1/alarms": true, "/v1/actions": true, "/v1/maintenance": true, "/v1/sensors": true, surveyPath: true,
+}
+
+// isGathered is false for an answer that comes with a ticket, since only a control process signs.
+func (c *call) isGathered() bool {
+	withTicket := strings.Contains(c.URL.RawQuery, "keepable") && c.URL.Query().Has("keepable")
+	return gatheredPaths[c.route.path] && !withTicket
 }
 
 // passIfFar has a gateway serve a read that reaches past the shards beside this one. It reports whether that has dealt with it.
@@ -213,8 +226,8 @@ func (c *call) passBack(resp *http.Response) error {
 		c.readerGrace = longReaderGrace
 	}
 	c.begin(resp.StatusCode, resp.Header.Get("Content-Type"))
-	buf := takeBuffer(export.Piece)
-	defer returnBuffer(buf)
+	buf := buffers.Take(export.Piece)
+	defer buffers.Return(buf)
 	for piece := (*buf)[:cap(*buf)]; ; {
 		n, readErr := resp.Body.Read(piece)
 		if err := c.send(piece[:n]); err != nil || errors.Is(readErr, io.EOF) {

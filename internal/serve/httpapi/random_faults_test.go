@@ -95,7 +95,7 @@ func (w *troubled) strike(fault string) (lost []int) {
 		w.cut[c].Store(fault == "kill" || fault == "hang" || fault == "cut")
 		if fault == "wipe" {
 			w.refill(c)
-			w.serving[c].Swap(w.servers[c]).feeds.close()
+			w.serving[c].Swap(w.servers[c]).endStreams()
 		}
 		if fault == "kill" || fault == "wipe" {
 			w.fronts[c].CloseClientConnections()

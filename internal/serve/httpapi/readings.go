@@ -14,6 +14,7 @@ import (
 	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/serve/buffers"
 	"example.com/levee/internal/serve/export"
 	"example.com/levee/internal/shard/view"
 )
@@ -181,7 +182,7 @@ func (s *Server) writeAnswer(c *call, status int, format string, a *api.Answer, 
 			return sharing.AppendGzip(buf, a, shared, &s.compression.blocks, flush)
 		})
 	default:
-		room := min(bufferSize(size/2), mostPieceRoom)
+		room := min(buffers.Size(size/2), mostPieceRoom)
 		if err := hold(c, footprint(a)+shared.Bytes()+int64(room)); err != nil {
 			return err
 		}
@@ -192,11 +193,11 @@ func (s *Server) writeAnswer(c *call, status int, format string, a *api.Answer, 
 
 // writeShortAnswer is for one of about so many bytes.
 func (c *call) writeShortAnswer(size, status int, format string, a *api.Answer, shared *excerpt.List) error {
-	if err := c.permit.Hold(footprint(a) + int64(bufferSize(size))); err != nil {
+	if err := c.permit.Hold(footprint(a) + int64(buffers.Size(size))); err != nil {
 		return err
 	}
-	buf := takeBuffer(size)
-	defer returnBuffer(buf)
+	buf := buffers.Take(size)
+	defer buffers.Return(buf)
 	text, err := export.SharingFormats[format].Append(*buf, a, shared, nil)
 	if err != nil {
 		return err
@@ -211,8 +212,8 @@ func (c *call) writePieces(status int, format string, write func([]byte, export.
 
 // writePiecesIn gives write a buffer of so many bytes. A text that comes in one piece gets a length.
 func (c *call) writePiecesIn(room, status int, format string, write func([]byte, export.Flush) ([]byte, error)) error {
-	buf := takeBuffer(room)
-	defer returnBuffer(buf)
+	buf := buffers.Take(room)
+	defer buffers.Return(buf)
 	last, err := write(*buf, func(piece []byte) error {
 		if c.status == 0 {
 			c.begin(status, export.ContentTypes[format])

@@ -30,7 +30,7 @@ func (s *Server) exchange(c *call) error {
 	state := reply.Stamp(book)
 	s.saveRevisions(c.Context())
 	if reply.Unsaved = !book.Saved(state); reply.Digest != note.Digest {
-		reply.Have, reply.InStorage = state.IDs(), !s.isGateway() && s.Node.Spread(state)
+		reply.Have, reply.InStorage = state.IDs(), s.own.Spread(state)
 		if note.List {
 			reply.Revisions, _ = state.Beyond(note.Have, maxRevisions/4)
 		}

@@ -12,6 +12,7 @@ import (
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/buffers"
 	"example.com/levee/internal/serve/export"
 	"example.com/levee/internal/serve/keeper"
 	"example.com/levee/internal/serve/peer"
@@ -243,10 +244,8 @@ func (s *Server) dispatch(r route, c *call) error {
 		return problem(http.StatusForbidden, "this needs the operator token; the viewer token may only read")
 	case strings.HasPrefix(r.path, shardPrefix) && r.needs > anyone && !s.isPeer(c):
 		return problem(http.StatusForbidden, "this is for control processes")
-	case s.isGateway():
-		return s.dispatchAtGateway(r, c)
 	}
-	return s.dispatchAtShard(r, c)
+	return s.own.dispatch(r, c)
 }
 
 // dispatchAtShard serves a call whose token a control process has accepted.
@@ -337,8 +336,8 @@ func (c *call) send(piece []byte) error {
 // sendUnchecked is send, whether or not the token still holds.
 func (c *call) sendUnchecked(piece []byte) error {
 	if c.gzip.inPieces() {
-		room := takeBuffer(export.Piece + len(piece)/4)
-		defer returnBuffer(room)
+		room := buffers.Take(export.Piece + len(piece)/4)
+		defer buffers.Return(room)
 		piece = c.gzip.appendPiece(*room, piece)
 	}
 	write := func() error {

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/levee/internal/alarm/oplog"
 	"example.com/levee/internal/alarm/webhook"
 	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/net/transport"
@@ -25,6 +24,7 @@ import (
 	"example.com/levee/internal/serve/keeper"
 	"example.com/levee/internal/serve/paging"
 	"example.com/levee/internal/serve/peer"
+	"example.com/levee/internal/serve/stream"
 	"example.com/levee/internal/shard/control"
 	linkend "example.com/levee/internal/shard/outlet"
 )
@@ -94,8 +94,7 @@ type Server struct {
 	Options
 	// shard is peer.NoShard at a gateway, whose Index is negative: see peer.GatewayIndex.
 	shard        int
-	own          ownShard
-	view         *peer.View
+	own          process
 	peers        *peer.Peers
 	watch        *peer.Watch
 	revisionSync peer.Sync
@@ -114,7 +113,8 @@ type Server struct {
 	spared                   atomic.Bool
 	awaiting                 awaiting
 	sockets                  *transport.SocketTable
-	feeds                    *feeds
+	feeds                    *stream.Feeds
+	streamsEnded             atomic.Bool
 	metrics                  *metrics
 	mux                      *http.ServeMux
 	certificate              atomic.Pointer[tls.Certificate]
@@ -154,45 +154,19 @@ type Server struct {
 	backingUp sync.Mutex
 }
 
-// New returns a control process's server. It checks the options, and opens no connection.
-func New(o Options) (*Server, error) {
-	o.Revisions = o.Node.Revisions
-	s, err := newServer(o, o.Plan.Serves(o.Index), o.Node)
-	if err != nil {
-		return nil, err
-	}
-	s.questions = questions()
-	s.addShardMetrics()
-	s.ownLog.actions = oplog.New()
-	s.judge, s.pulses = linkend.NewJudge(o.Node), linkend.NewPulses(o.Node, func(work func()) { go work() })
-	s.keeper = s.newKeeper()
-	s.watch = &peer.Watch{Peers: s.peers, Node: o.Node, Revisions: o.Revisions, Now: s.Now, Wake: s.Wake, Exchange: s.exchangeWith}
-	s.webhook, err = paging.New(s.pagingOptions())
-	return s, err
-}
-
-// NewGateway is New for a gateway.
-func NewGateway(o Options) (*Server, error) {
-	o.Index = peer.GatewayIndex(o.Index)
-	s, err := newServer(o, peer.NoShard, emptyShard{})
-	if err == nil {
-		s.view = &peer.View{Peers: s.peers, Links: s.fan, Sync: s.revisionSync, Now: s.Now}
-	}
-	return s, err
-}
-
-// newServer makes the parts that both have.
-func newServer(o Options, shard int, own ownShard) (*Server, error) {
+// setUp makes the parts that both kinds of process have.
+func (s *Server) setUp(o Options) error {
 	switch {
 	case o.Token == "" || o.Token == o.ViewerToken:
-		return nil, errors.New("the API needs an operator token that differs from the viewer token")
-	case (o.Plan.Shards() > 1 || shard == peer.NoShard) && len(o.Controls) < o.Plan.Controls():
-		return nil, fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
+		return errors.New("the API needs an operator token that differs from the viewer token")
+	case (o.Plan.Shards() > 1 || s.shard == peer.NoShard) && len(o.Controls) < o.Plan.Controls():
+		return fmt.Errorf("the plan has %d control processes, but %d addresses are given", o.Plan.Controls(), len(o.Controls))
 	}
 	o.setDefaults()
-	o.Limits.HeldUp = own.HeldUp
+	o.Limits.HeldUp = s.own.HeldUp
 	o.Plan = o.Plan.Following(o.Revisions.Amendments)
-	s := &Server{Options: o, shard: shard, own: own, passGate: admit.New(o.Limits), gate: admit.New(o.Limits), refusals: newRefusalPace(), peerTokens: peerTokens{identity: o.Identity}}
+	s.Options, s.peerTokens.identity = o, o.Identity
+	s.gate, s.passGate, s.refusals = admit.New(o.Limits), admit.New(o.Limits), newRefusalPace()
 	s.life, s.longFrom, s.pieceRows, s.mostToCut, s.maxEntries = rand.Uint64(), longFrom, pieceRows, mostToCut, maxEntries
 	s.sideGate, s.strangers = admit.New(sideLimits(o.Limits)), newStrangers()
 	s.saving = make(chan struct{}, 1)
@@ -209,15 +183,15 @@ func newServer(o Options, shard int, own ownShard) (*Server, error) {
 	})
 	err := s.peers.Redial(o.Revisions.State())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	s.sockets = transport.NewSocketTable(s.peers.Files)
-	s.feeds = newFeeds(s, s.sockets.MostStreams())
+	s.feeds = stream.New(s.streamOptions())
 	s.metrics = newMetrics(s)
 	s.peers.Failures = s.metrics.shardFailures
 	s.looks.Run = s.takeLook
 	s.mux = s.newMux()
-	return s, nil
+	return nil
 }
 
 func (s *Server) peerOptions() peer.Options {
@@ -292,15 +266,11 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 	s.stalls = new(stallDetector)
 	background.Go(func() { s.stalls.run(ctx) })
 	background.Go(func() { s.shed(ctx) })
-	if s.isGateway() {
-		background.Go(func() { s.watchNetwork(ctx) })
-	} else {
-		s.beginShardWork(ctx, &background)
-		defer s.keeper.Close(s.Plan.Deadline)
-	}
+	background.Go(func() { s.own.run(ctx) })
+	defer s.own.finish()
 	background.Go(func() {
 		<-ctx.Done()
-		s.feeds.close()
+		s.endStreams()
 		s.Close()
 		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.Plan.Deadline)
 		defer cancel()
@@ -313,21 +283,6 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Cer
 		return err
 	}
 	return nil
-}
-
-// beginShardWork starts the loops that only a control process has. They end with ctx.
-func (s *Server) beginShardWork(ctx context.Context, background *sync.WaitGroup) {
-	background.Go(s.onceAwake(ctx, s.watchFollowers))
-	background.Go(s.onceAwake(ctx, s.webhook.Run))
-	background.Go(s.onceAwake(ctx, s.webhook.ShareAddress))
-	background.Go(s.onceAwake(ctx, s.webhook.PostLists))
-	background.Go(s.onceAwake(ctx, s.watchControls))
-	background.Go(func() { s.watchCertificates(ctx) })
-	background.Go(s.onceAwake(ctx, func(context.Context) { s.watchShardsNearby() }))
-	background.Go(s.onceAwake(ctx, s.attend))
-	background.Go(s.onceAwake(ctx, s.keeper.Run))
-	background.Go(s.onceAwake(ctx, s.awaitRelief))
-	background.Go(func() { s.watchClaims(ctx) })
 }
 
 // Ready reports whether the server would pass /readyz.

@@ -15,7 +15,7 @@ func (s *Server) shed(ctx context.Context) {
 			return
 		case lag := <-s.Lags:
 			s.shedder.Observe(lag)
-			s.distance() // so that it is known from before an overload
+			s.feeds.Distance() // so that it is known from before an overload
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (s *Server) tooEarlyFor(r route) bool {
 // bearingOn returns those of some unreachable subregions that bear on a list of the alarms of others.
 // In a slow start that is all of them, since a half-read alarm can seem to have spread anywhere.
 func (s *Server) bearingOn(asked, unreachable []int) []int {
-	if !s.isGateway() && !s.Node.Ready() {
+	if !s.own.Ready() {
 		return unreachable
 	}
 	return among(unreachable, asked)

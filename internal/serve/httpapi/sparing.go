@@ -47,4 +47,4 @@ func (s *Server) shareLoad(c *call) error {
 	return nil
 }
 
-func (s *Server) isStarved() bool { return !s.isGateway() && s.Node.Starved() }
+func (s *Server) isStarved() bool { return s.own.Starved() }

@@ -36,13 +36,13 @@ func (s *Server) status(c *call) error {
 
 	now, plan := s.Now(), s.Plan
 	status := api.Status{
-		Vitals: s.ownVitals(), Role: c.role.String(), TokenName: c.name, Now: now.Stamp(), Watermark: view.WatermarkAt(plan, now).Stamp(), Start: plan.Start.Stamp(),
+		Vitals: s.own.vitals(), Role: c.role.String(), TokenName: c.name, Now: now.Stamp(), Watermark: view.WatermarkAt(plan, now).Stamp(), Start: plan.Start.Stamp(),
 		Subregions: plan.Subregions(), Sensors: plan.Enrolled(), PeriodSeconds: plan.Period.Seconds(),
 		Length: plan.Length, Width: plan.Width, Limits: map[string]api.Limits{}, Nodes: found.Nodes, Controls: s.withOwnView(found.Controls), Gateways: found.Gateways,
 		Stretches: append(api.Stretches{}, plan.InForce().Stretches...),
 		Districts: append(api.Districts{}, plan.InForce().Districts...), TokenDistrict: c.district.Name, TokenExpires: c.expires,
 	}
-	s.describeSelf(&status)
+	s.own.describe(&status)
 	for kind := range roster.Kind(roster.Kinds) {
 		status.Limits[kind.String()] = plan.Scales[kind].Normal.Limits()
 	}
@@ -54,20 +54,6 @@ func (s *Server) status(c *call) error {
 		s.shorten(&status, subregions)
 	}
 	return c.writeJSON(http.StatusOK, &status)
-}
-
-// describeSelf adds what a status says of the process that gives it.
-func (s *Server) describeSelf(status *api.Status) {
-	if s.isGateway() {
-		status.Control, status.Gateway, status.Clock = -1, new(s.addr().Index), s.clockAtGateway()
-		return
-	}
-	verdict, by := s.Node.Clock(s.Now())
-	status.Control, status.Clock = s.Index, api.ClockStatus{State: verdict.String(), OffsetSeconds: by.Seconds(), Reason: s.Node.ClockTrouble(verdict, by)}
-	status.Unlinked, status.Linkless = s.Node.Unlinked()
-	if s.webhook.Active() {
-		status.Webhook = new(s.webhook.State())
-	}
 }
 
 // shorten gives the short form to a status whose nodes are those that need attention.

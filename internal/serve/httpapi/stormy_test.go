@@ -146,7 +146,7 @@ func (w *stormy) play(check func(event string)) {
 		case "refill":
 			change = func() {
 				control := w.random.IntN(len(w.controls))
-				w.servers[control].feeds.close()
+				w.servers[control].endStreams()
 				w.wipe(control)
 				w.restart(control)
 				w.web[control].CloseClientConnections()

@@ -1,8 +1,11 @@
 package httpapi
 
 import (
+	"net/http"
+	"time"
+
 	"example.com/levee/api"
-	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/stream"
 )
 
 // shardStreamPath is where another process streams on a client's behalf.
@@ -30,7 +33,7 @@ func (s *Server) stream(c *call) error {
 	}
 	q.LastEventID = c.Request.Header.Get(api.LastEventIDHeader)
 	existing := s.Plan.SubregionsAt(s.Now())
-	r, err := s.feeds.join(c, q)
+	r, err := s.feeds.Join(c.client, q)
 	if err != nil {
 		return err
 	}
@@ -40,23 +43,43 @@ func (s *Server) stream(c *call) error {
 	allowed := func() bool {
 		return tokenIsGood() && sameStretches() && (len(q.Subregions) > 0 || s.Plan.SubregionsAt(s.Now()) == existing)
 	}
-	conn, next, err := r.begin(c, allowed)
+	conn, err := s.beginStream(c, r, allowed)
 	if conn == nil {
-		r.leave()
+		r.Leave()
 		return err
 	}
 	s.keepOpen(c, conn, func() {
-		defer r.leave()
-		r.feed.feedChunks.deliver(conn, next, &r.place, allowed)
+		defer r.Leave()
+		r.Deliver(conn, allowed)
 	})
 	return nil
 }
 
-// reader is one stream's place at a feed.
-type reader struct {
-	feed   *feed
-	client admit.Client
-	place  place
-	// opening gets the first events.
-	opening chan *opening
+// beginStream sends the headers and the first answer. It returns no outlet if the stream ends there.
+func (s *Server) beginStream(c *call, r *stream.Reader, allowed func() bool) (stream.Outlet, error) {
+	request := stream.Call{
+		Context: c.Context(), Permit: c.permit, Relayed: c.URL.Path == shardStreamPath, MayGet: c.mayGet, WhileRead: c.whileRead,
+		Hold: func(bytes int64) error { return hold(c, bytes) },
+		Admit: func(cost time.Duration) error {
+			if err := c.permit.Expect(min(queryCost+cost, longCost)); err != nil {
+				return err
+			}
+			return c.permit.Work(c.Context())
+		},
+	}
+	first, err := r.Await(request)
+	if err != nil {
+		return nil, err
+	}
+	if c.Method == http.MethodHead {
+		c.begin(http.StatusOK, api.StreamContentType)
+		return nil, nil
+	}
+	markRoundTrip(c, s.feeds.Distance())
+	conn, err := c.openOutlet()
+	if err != nil {
+		return nil, err
+	}
+	r.Begin(request, first, conn, allowed)
+	return conn, nil
 }

@@ -12,22 +12,17 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/serve/stream"
 )
 
 // sendBuffer bounds what the kernel keeps for a slow reader.
 const sendBuffer = 64 << 10
 
-// outlet is where a stream's events are written.
-type outlet interface {
-	io.Writer
-	SetWriteDeadline(time.Time) error
-}
-
 // openOutlet begins a stream's response.
 //
 // Over HTTP/1.1 it takes the connection from net/http, whose goroutines and buffers would cost a
 // stream several times what it needs. Over HTTP/2 the connection is shared, so the stream stays a response.
-func (c *call) openOutlet() (outlet, error) {
+func (c *call) openOutlet() (stream.Outlet, error) {
 	c.header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold events back
 	if conn := c.connection(); conn != nil {
 		_ = conn.SetWriteBuffer(sendBuffer) // without it the system's own bound holds
@@ -102,7 +97,7 @@ func (o *takenOutlet) end() {
 }
 
 // keepOpen has deliver run once the call has given back its permit, for as long as it likes.
-func (s *Server) keepOpen(c *call, out outlet, deliver func()) {
+func (s *Server) keepOpen(c *call, out stream.Outlet, deliver func()) {
 	conn, taken := out.(*takenOutlet)
 	if !taken {
 		c.afterwards = deliver

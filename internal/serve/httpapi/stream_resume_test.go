@@ -14,7 +14,7 @@ import (
 	"example.com/levee/internal/ledger/resume"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/admit"
-	"example.com/levee/internal/serve/export"
+	"example.com/levee/internal/serve/stream"
 )
 
 // resumed is what a connection brought, up to its first label that was not resuming.
@@ -61,7 +61,7 @@ func has(readings []api.Reading, sensor int, value float64) bool {
 // idAt is that of a reader who began with the network, and had everything at some age of it.
 func (w *world) idAt(q api.StreamQuery, age time.Duration) resume.ID {
 	return resume.ID{Position: resume.Position{At: start.Add(age).Stamp(), End: subregions},
-		Reader: resume.Reader{Stream: w.servers[0].streamOf(q.Query), Origin: start.Stamp() - 1, Floor: start.Stamp() - 1}}
+		Reader: resume.Reader{Stream: streamHost{w.servers[0]}.StreamOf(q.Query), Origin: start.Stamp() - 1, Floor: start.Stamp() - 1}}
 }
 
 func TestAnyReplicaSendsWhatCameLateInABreak(t *testing.T) {
@@ -99,7 +99,7 @@ func TestWhatTheWindowPassedInABreakIsSentWithItsGaps(t *testing.T) {
 	}
 
 	tired := w.idAt(q, time.Minute)
-	tired.Tries = mostTries
+	tired.Tries = stream.MostTries
 	r = must(w.resume(1, q, tired.String()))
 	if m := r.missed; len(r.late.Readings) > 20 || m == nil || len(m.Subregions) != subregions || m.From > passed.From || m.To < passed.To {
 		t.Errorf("a reader that kept breaking off was sent %d readings, and missed %+v", len(r.late.Readings), m)
@@ -140,8 +140,8 @@ func TestWhatComesWhileAnotherShardsNewsIsBrokenIsSent(t *testing.T) {
 	q.Last = time.Minute
 	until := w.follow(w.client(0), q)
 	until("both shards' news", func(u client.Update) bool { return labelled(u) && len(must(resume.Parse(u.Event.Label.ID)).Holds) == 0 })
-	w.servers[2].feeds.close()
-	w.servers[3].feeds.close()
+	w.servers[2].endStreams()
+	w.servers[3].endStreams()
 	w.deliver(roster.Slot{Sensor: deadSensor, Period: 2}, 990)
 	broke := w.now()
 	id := until("some time had passed", func(u client.Update) bool {
@@ -150,9 +150,7 @@ func TestWhatComesWhileAnotherShardsNewsIsBrokenIsSent(t *testing.T) {
 	if parsed := must(resume.Parse(id)); parsed.Oldest(subregions) > broke.Stamp() {
 		t.Errorf("the id has moved on without that shard: %+v", parsed)
 	}
-	w.servers[3].feeds.mu.Lock()
-	w.servers[3].feeds.closed = false
-	w.servers[3].feeds.mu.Unlock()
+	w.servers[3].streamsEnded.Store(false)
 	until("the late reading", func(u client.Update) bool {
 		if labelled(u) && u.Event.Label.Missed != nil {
 			t.Errorf("it has missed %+v", u.Event.Label.Missed)
@@ -161,70 +159,6 @@ func TestWhatComesWhileAnotherShardsNewsIsBrokenIsSent(t *testing.T) {
 	})
 	if r := must(w.resume(3, q, id)); !has(r.late.Readings, deadSensor, 99) || r.missed != nil {
 		t.Errorf("a reader that left meanwhile was sent %+v, and missed %+v", r.late.Readings, r.missed)
-	}
-}
-
-func TestReadersOfOneLabelShareWhatTheyMissed(t *testing.T) {
-	t.Parallel()
-	w, q := newWorld(t, settled), standing(0, 3)
-	f, o := newIdleFeed(w.servers[0], q), &opening{from: start.Add(settled).Stamp(), missed: map[string][]owed{}}
-	first, second := w.idAt(q, 2*time.Minute), w.idAt(q, 2*time.Minute)
-	second.Origin, second.Floor = second.Origin+5000, second.Floor+9000
-	share := o.missedBy(f.feed, first)[0]
-	if <-share.found; len(share.pieces) == 0 || o.missedBy(f.feed, second)[0] != share || o.missedBy(f.feed, w.idAt(q, time.Minute))[0] == share {
-		t.Errorf("it searched %d times, and found %d pieces", len(o.missed), len(share.pieces))
-	}
-}
-
-func TestALabelKeepsTheOldIDUntilAllThatWasMissedIsSentOrNamed(t *testing.T) {
-	t.Parallel()
-	came := resume.ID{Position: resume.Position{At: 5}}
-	share := &missedShare{found: make(chan struct{}), pieces: [][]byte{nil}, span: &api.Missed{Subregions: []int{1}, From: 1, To: 2}}
-	p := place{plan: planFromTheEpoch(), came: &came, owed: []owed{{missedShare: share}}, idEnd: "reader\n\n"}
-	shared := &feedLabel{Labeling: new(api.Labeling), position: "new."}
-	label := func() string {
-		if err := p.writeOwed(nil, nil); err != nil {
-			t.Fatal(err)
-		}
-		return p.textOf(shared)
-	}
-	again := came
-	again.Tries++
-	if text := label(); !strings.HasSuffix(text, `"resuming":true}`+"\nid: "+again.String()+"\n\n") {
-		t.Errorf("during the search: %s", text)
-	}
-	close(share.found) // too late to be written
-	if text := label(); !strings.Contains(text, `"missed":{"subregions":[1]`) || !strings.HasSuffix(text, "}}\nid: new.reader\n\n") {
-		t.Errorf("afterwards: %s", text)
-	}
-}
-
-func planFromTheEpoch() *roster.Plan {
-	return must(roster.NewPlan(roster.DefaultConfig(roster.Time(time.Millisecond), 2)))
-}
-
-// textOf returns what a reader is sent of a label.
-func (p *place) textOf(l *feedLabel) (text string) {
-	err := p.sendLabel(l, func(more []byte) error {
-		text += string(more)
-		return nil
-	})
-	return must(text, err)
-}
-
-func TestAStaleLabelIsLeftOutAndTheNextSaysWhatThatMissed(t *testing.T) {
-	t.Parallel()
-	p, missed := place{plan: planFromTheEpoch(), idEnd: "reader\n\n"}, &api.Missed{Subregions: []int{1}, From: 1, To: 2}
-	label := func(l *api.Labeling, life time.Duration) *feedLabel {
-		return &feedLabel{Labeling: l, text: must(export.Event(nil, api.Event{Label: l})), stale: time.Now().Add(life)}
-	}
-	if text := p.textOf(label(&api.Labeling{Missed: missed}, -time.Millisecond)); text != "" {
-		t.Errorf("a stale label is sent: %s", text)
-	}
-	for _, tells := range []bool{true, false} {
-		if text := p.textOf(label(new(api.Labeling), time.Hour)); !strings.HasPrefix(text, "event: label") || strings.Contains(text, `"missed":{"subregions":[1]`) != tells {
-			t.Errorf("a fresh one is sent as %s", text)
-		}
 	}
 }
 
@@ -244,9 +178,9 @@ func TestReadersWhoWaitForARoundLeaveItASeat(t *testing.T) {
 		}
 		c.Method, c.permit = http.MethodHead, permit
 		defer c.permit.Leave()
-		r := must(s.feeds.join(c, standing(0, 1)))
-		defer r.leave()
-		_, _, err = r.begin(c, func() bool { return true })
+		r := must(s.feeds.Join(c.client, standing(0, 1)))
+		defer r.Leave()
+		_, err = s.beginStream(c, r, func() bool { return true })
 		if err != nil && !errors.Is(err, admit.ErrBusy) {
 			t.Fatal(err)
 		}

@@ -16,11 +16,11 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
-	"example.com/levee/internal/ledger/sheet"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/stream"
 )
 
 func standing(first, last int) api.StreamQuery {
@@ -105,17 +105,17 @@ func TestReadersOfOneQueryShareAFeedThatEndsWithThem(t *testing.T) {
 		for _, q := range []api.StreamQuery{standing(0, 1), standing(0, 1), standing(0, 1), standing(0, 2)} {
 			inner.follow(w.client(0), q)("a label", labelled)
 		}
-		if feeds.queries() != 2 {
-			t.Errorf("%d feeds serve %d streams", feeds.queries(), feeds.streams())
+		if feeds.Queries() != 2 {
+			t.Errorf("%d feeds serve %d streams", feeds.Queries(), feeds.Streams())
 		}
 	})
-	w.eventually("the feeds have ended", func() bool { return feeds.streams() == 0 && feeds.queries() == 0 })
+	w.eventually("the feeds have ended", func() bool { return feeds.Streams() == 0 && feeds.Queries() == 0 })
 }
 
 func TestAStreamMovesToAnotherReplica(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range map[string]func(*world){
-		"shut down": func(w *world) { w.servers[0].feeds.close() },
+		"shut down": func(w *world) { w.servers[0].endStreams() },
 		"cut off":   func(w *world) { w.cut[0].Store(true) },
 		"clock":     func(w *world) { w.skew[0].Store(int64(time.Hour)) },
 	} {
@@ -177,18 +177,6 @@ func TestAStreamThatCannotBeIsRefused(t *testing.T) {
 	}
 }
 
-func TestAnAnswerThatWasHeldUpGivesNoLabel(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, settled)
-	f := newIdleFeed(w.servers[0], standing(0, 0))
-	f.labelled = true
-	first := f.feedChunks.tail
-	old := &api.Answer{Label: api.Complete, To: w.now().Add(-time.Minute).Stamp(), Subregions: []api.Part{{Label: api.Complete}}}
-	if err := f.finish(round{Round: f.events.Begin(), answer: old}); err != nil || first.isReady() {
-		t.Errorf("it posted %s, %v", first.text, err)
-	}
-}
-
 func TestRevokingATokenEndsItsStreams(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
@@ -223,24 +211,6 @@ func TestShardsShareTheWatermarkOfTheLeastAdvanced(t *testing.T) {
 	w.eventually("the other shard's has moved on", func() bool { return must(w.client(0).Query(t.Context(), standing(0, 2).Query)).Watermark > died })
 	if a := must(w.client(0).Query(t.Context(), standing(0, 4).Query)); a.Watermark > died || len(a.Gaps) > 0 && a.Gaps[len(a.Gaps)-1].Subregion == 4 {
 		t.Errorf("storage 4 died at %v, but the watermark is %v, with the gaps %+v", died, a.Watermark, a.Gaps)
-	}
-}
-
-func TestOneClientCannotTakeEveryStreamsPlace(t *testing.T) {
-	places := streamSeats{limit: 16, byClient: map[admit.Client]int{}}
-	fill := func(who admit.Client) (taken int) {
-		for places.take(who) == nil {
-			taken++
-		}
-		return taken
-	}
-	greedy := admit.Client{Name: "greedy"}
-	if got := []int{fill(greedy), fill(admit.Client{Name: "other"}), fill(admit.Client{Name: "duty", Duty: true})}; !slices.Equal(got, []int{12, 2, 2}) {
-		t.Errorf("they got %v places", got)
-	}
-	places.free(greedy)
-	if fill(admit.Client{Name: "duty", Duty: true}) != 1 {
-		t.Error("a place that was freed is not free")
 	}
 }
 
@@ -303,21 +273,6 @@ func TestAStreamOfAStretchEndsWhenThatIsRedefined(t *testing.T) {
 	}
 }
 
-func TestAStreamIsRefusedByWhatItCostsOneShardAndNotByItsWidth(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, settled, longLived)
-	s := w.servers[0]
-	q := must(s.resolve(standing(0, subregions-1).Query))
-	for ; s.costOf(&q) <= mostRoundCost; q.From = q.From.Add(-time.Hour) {
-	}
-	if s.feeds.costsTooMuch(q) {
-		t.Errorf("%v of two shards is refused", q.To.Sub(q.From))
-	}
-	if q.From = q.From.Add(-2 * q.To.Sub(q.From)); !s.feeds.costsTooMuch(q) {
-		t.Errorf("%v of two shards is not", q.To.Sub(q.From))
-	}
-}
-
 func TestAnotherShardsStreamBeginsWithoutTheRowsThatARoundWillBring(t *testing.T) {
 	t.Parallel()
 	w, q := newWorld(t, settled), standing(4, 7)
@@ -328,7 +283,7 @@ func TestAnotherShardsStreamBeginsWithoutTheRowsThatARoundWillBring(t *testing.T
 		if err != nil { // it goes on trying
 			continue
 		}
-		left := leftToRounds(e.Answer)
+		left := stream.LeftToRounds(e.Answer)
 		if len(e.Answer.Readings) == 0 || slices.ContainsFunc(e.Answer.Readings, left.Covers) || !slices.ContainsFunc(whole.Readings, left.Covers) {
 			t.Errorf("it has %d rows, where a reader has %d, and leaves out %+v", len(e.Answer.Readings), len(whole.Readings), left)
 		}
@@ -350,33 +305,4 @@ func TestAnotherShardStreamsOnBehalfOfAnyClient(t *testing.T) {
 		}
 	}
 	t.Errorf("it was refused: %v", refusal)
-}
-
-func TestOtherShardsRowsAreCountedOnceForAllFeeds(t *testing.T) {
-	b := borrowedSheets{owned: roster.Span{First: 0, Last: 3}, feeds: map[sheet.Sheet]int{}}
-	of := func(subregion int, v roster.Value) sheet.Sheet {
-		return sheet.New(subregion, 1, []sheet.Row{sheet.RowOf(0, 0, v, 0)})
-	}
-	first, second := []sheet.Sheet{of(3, 1), of(4, 1)}, []sheet.Sheet{of(4, 2)}
-	for _, step := range []struct {
-		before, after []sheet.Sheet
-		counted       int
-	}{{nil, first, 1}, {nil, first, 1}, {first, second, 2}, {first, nil, 1}, {second, nil, 0}} {
-		if b.replace(step.before, step.after); b.bytes != step.counted*sheet.Bytes(second[0]) || len(b.feeds) != step.counted {
-			t.Fatalf("%d bytes are counted for %d sheets", b.bytes, step.counted)
-		}
-	}
-}
-
-func TestAProcessDoesNotTakeItsOwnDelayForDistance(t *testing.T) {
-	var trips recentLeast
-	began := time.Now()
-	for _, step := range []struct{ after, trip, want time.Duration }{
-		{0, 0, 0}, {time.Second, time.Millisecond, time.Millisecond}, {spell / 2, time.Second, time.Millisecond},
-		{spell + time.Minute, time.Second, time.Millisecond}, {2*spell + 2*time.Minute, time.Second, time.Second},
-	} {
-		if got := trips.note(began.Add(step.after), step.trip); got != step.want {
-			t.Errorf("after %v it is %v, not %v", step.after, got, step.want)
-		}
-	}
 }

@@ -6,14 +6,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/platform/release"
 	"example.com/levee/internal/proto/message"
 )
 
-func (s *Server) ownVitals() api.Vitals {
-	if s.isGateway() {
-		return api.Vitals{Version: release.Version()}
-	}
+func (s *Server) shardVitals() api.Vitals {
 	v := s.Node.Vitals(message.Addr{Role: message.Control, Index: s.Index})
 	v.Troubles |= api.TroubleCertificate.If(s.certificateDue.Load()) | api.TroubleWebhook.If(s.webhook.Active() && s.webhook.State().Failure != "")
 	v.Troubles |= api.TroubleKept.If(s.keeper.Behind())
@@ -64,7 +60,7 @@ func (c vitalsCollector) Collect(out chan<- prometheus.Metric) {
 			}
 		}
 	}
-	collect(message.Control, c.s.Index, c.s.ownVitals())
+	collect(message.Control, c.s.Index, c.s.own.vitals())
 	for index := range c.s.Plan.Owned(c.s.Index).All {
 		collect(message.Storage, index, c.s.storageVitals(index))
 	}

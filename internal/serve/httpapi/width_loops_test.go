@@ -31,7 +31,7 @@ func costWithAllLoops(t *testing.T, shards int) (cost shardCost) {
 	defer loops.Wait()
 	defer stop()
 	for _, s := range w.servers {
-		s.beginShardWork(ctx, &loops)
+		loops.Go(func() { s.own.run(ctx) })
 	}
 	w.eventually("it has met the processes nearby", func() bool {
 		return len(home.lastOpen.all()) == 2 && len(home.peers.OthersThat(home.peers.States.IsUp)) == 5

@@ -71,7 +71,7 @@ func New(o Options) *Peers {
 		p.Site, p.Files = o.Plan.Rank(o.Index)%o.Plan.Replicas, transport.SocketShare(o.Plan.Followed(o.Index).Len())
 	}
 	for index := range o.Plan.Controls() {
-		if o.Plan.HasControl(index) && (o.Shard == NoShard || p.IsBeside(o.Plan.Serves(index)) || o.Plan.ConfirmTogether(o.Index, index)) {
+		if o.Plan.HasControl(index) && (p.Watches(o.Plan.Serves(index)) || o.Plan.ConfirmTogether(o.Index, index)) {
 			p.AlwaysWatched = append(p.AlwaysWatched, index)
 		}
 	}
@@ -159,6 +159,9 @@ func (p *Peers) IsBeside(shard int) bool {
 	apart := max(shard-p.Shard, p.Shard-shard)
 	return apart <= 1 || apart == p.Plan.Shards()-1
 }
+
+// Watches reports whether the server always watches a shard, as a gateway does every one.
+func (p *Peers) Watches(shard int) bool { return p.Shard == NoShard || p.IsBeside(shard) }
 
 // AddressOf returns a process's URL, or "" if that is not known.
 func (p *Peers) AddressOf(index int) string {

@@ -1,7 +1,6 @@
-package httpapi
+package stream
 
 import (
-	"context"
 	"net/http"
 	"slices"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"example.com/levee/internal/ledger/sheet"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/problems"
 )
 
 const (
@@ -26,10 +26,10 @@ const (
 	spacingPerFeed            = 100 * time.Microsecond
 )
 
-// feeds has one feed for each standing query that anyone is reading. Readers
+// Feeds has one feed for each standing query that anyone is reading. Readers
 // of the same query share its probes, its answers and the text of its events.
-type feeds struct {
-	server *Server
+type Feeds struct {
+	Options
 	// gate shares out the feeds' memory, and resent that for what readers missed in a break.
 	gate, resent *admit.Gate
 	borrowed     borrowedSheets
@@ -42,8 +42,7 @@ type feeds struct {
 	byQuery map[feedName]*feed
 	// bySubregion lists the feeds that ask about each.
 	bySubregion map[int][]*feed
-	places      streamSeats
-	closed      bool
+	places      seats
 }
 
 // feedName says which readers share a feed. Those on duty have their own, whose rounds go first.
@@ -52,47 +51,48 @@ type feedName struct {
 	duty  bool
 }
 
-func newFeeds(s *Server, mostStreams int) *feeds {
-	limits := s.Limits
+// New returns feeds of which none runs yet.
+func New(o Options) *Feeds {
+	limits := o.Limits
 	limits.Seats, limits.Bytes = mostFeeds, feedBytes
-	fs := &feeds{server: s, gate: admit.New(limits), byQuery: map[feedName]*feed{}, bySubregion: map[int][]*feed{},
-		places: streamSeats{limit: mostStreams, byClient: map[admit.Client]int{}, offDuty: map[string]int{}}}
-	fs.borrowed = borrowedSheets{owned: s.owned(), feeds: map[sheet.Sheet]int{}}
+	fs := &Feeds{Options: o, gate: admit.New(limits), byQuery: map[feedName]*feed{}, bySubregion: map[int][]*feed{},
+		places: seats{limit: o.MostStreams, byClient: map[admit.Client]int{}, offDuty: map[string]int{}}}
+	fs.borrowed = borrowedSheets{owned: o.Owned, feeds: map[sheet.Sheet]int{}}
 	limits.Bytes = resentBytes
 	fs.resent = admit.New(limits)
-	s.own.Listen(func(news []query.News) { fs.hear(s.Now(), news) })
+	o.Ledger.Listen(func(news []query.News) { fs.hear(o.Now(), news) })
 	return fs
 }
 
-// join adds a reader to the query's feed, which it starts if there is none.
-func (fs *feeds) join(c *call, q api.StreamQuery) (*reader, error) {
-	resolved, err := fs.server.resolve(q.Query)
+// Join adds a reader to the query's feed, which it starts if there is none.
+func (fs *Feeds) Join(who admit.Client, q api.StreamQuery) (*Reader, error) {
+	resolved, err := fs.Resolve(q.Query)
 	if err != nil {
 		return nil, err
 	}
 	if fs.costsTooMuch(resolved) {
-		return nil, problem(http.StatusBadRequest, "a stream's query is asked twice a second, and this one is too large for that: ask for a shorter window or fewer subregions")
+		return nil, problems.New(http.StatusBadRequest, "a stream's query is asked twice a second, and this one is too large for that: ask for a shorter window or fewer subregions")
 	}
-	place, err := fs.server.newPlace(q)
+	place, err := fs.newPlace(q)
 	if err != nil {
 		return nil, err
 	}
 	q.Subregions = resolved.Subregions
-	name := feedName{q.Values().Encode(), c.duty}
+	name := feedName{q.Values().Encode(), who.Duty}
 
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if err := fs.places.take(c.client); err != nil {
+	if err := fs.places.take(who); err != nil {
 		return nil, err
 	}
 	f := fs.byQuery[name]
 	if f == nil {
-		if f, err = fs.start(c, name, q, resolved); err != nil {
-			fs.places.free(c.client)
+		if f, err = fs.start(who, name, q, resolved); err != nil {
+			fs.places.free(who)
 			return nil, err
 		}
 	}
-	r := &reader{feed: f, client: c.client, place: place, opening: make(chan *opening, 1)}
+	r := &Reader{feed: f, client: who, place: place, opening: make(chan *Opening, 1)}
 	f.readers++
 	f.joining = append(f.joining, r)
 	f.wanted.raise()
@@ -100,10 +100,10 @@ func (fs *feeds) join(c *call, q api.StreamQuery) (*reader, error) {
 }
 
 // costsTooMuch reports whether a round would be too much work for one of its shards. How many those are does not count.
-func (fs *feeds) costsTooMuch(q query.Query) bool {
-	return slices.ContainsFunc(query.Split(fs.server.Plan, q.Subregions), func(share query.ShardSplit) bool {
+func (fs *Feeds) costsTooMuch(q query.Query) bool {
+	return slices.ContainsFunc(query.Split(fs.Plan, q.Subregions), func(share query.ShardSplit) bool {
 		q.Subregions = share.Subregions
-		return fs.server.costOf(&q) > mostRoundCost
+		return fs.Cost(&q) > mostRoundCost
 	})
 }
 
@@ -116,24 +116,21 @@ func (f *feed) newsSpacing() time.Duration {
 	return min(mostSpacing, max(leastSpacing, spacingPerFeed*time.Duration(others)))
 }
 
-func (fs *feeds) count(f *feed, change int64) {
+func (fs *Feeds) count(f *feed, change int64) {
 	if fs.running.Add(change); f.name.duty {
 		fs.onDuty.Add(change)
 	}
 }
 
-func (fs *feeds) start(c *call, name feedName, q api.StreamQuery, resolved query.Query) (*feed, error) {
-	if fs.closed {
-		return nil, errShuttingDown
-	}
-	if err := fs.server.shedder.AdmitStream(c.client); err != nil {
+func (fs *Feeds) start(who admit.Client, name feedName, q api.StreamQuery, resolved query.Query) (*feed, error) {
+	if err := fs.AdmitFeed(who); err != nil {
 		return nil, err
 	}
-	memory, err := fs.gate.Enter(c.client)
+	memory, err := fs.gate.Enter(who)
 	if err != nil {
 		return nil, err
 	}
-	f := newFeed(fs, name, q, resolved, c.detached(), memory)
+	f := newFeed(fs, name, q, resolved, who, memory)
 	fs.byQuery[name] = f
 	fs.count(f, 1)
 	for _, s := range resolved.Subregions {
@@ -143,22 +140,8 @@ func (fs *feeds) start(c *call, name feedName, q api.StreamQuery, resolved query
 	return f, nil
 }
 
-var errShuttingDown = problem(http.StatusServiceUnavailable, "this control process is shutting down: ask another")
-
-// leave gives up a reader's place. A feed ends with its last reader.
-func (r *reader) leave() {
-	f, fs := r.feed, r.feed.feeds
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	f.readers--
-	fs.places.free(r.client)
-	if f.readers == 0 {
-		fs.end(f, context.Canceled)
-	}
-}
-
 // end stops a feed, and lets nobody else join it. The caller holds the lock.
-func (fs *feeds) end(f *feed, why error) {
+func (fs *Feeds) end(f *feed, why error) {
 	if fs.byQuery[f.name] != f {
 		return
 	}
@@ -171,19 +154,18 @@ func (fs *feeds) end(f *feed, why error) {
 	close(f.ended)
 }
 
-// close ends every stream.
-func (fs *feeds) close() {
+// EndAll ends every stream.
+func (fs *Feeds) EndAll(why error) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	fs.closed = true
 	for _, f := range fs.byQuery {
-		fs.end(f, errShuttingDown)
+		fs.end(f, why)
 	}
 }
 
 // hear wakes the feeds that the ledger's news may concern. It runs under the
 // control node's lock, so nothing that holds this lock may call the node.
-func (fs *feeds) hear(now roster.Time, news []query.News) {
+func (fs *Feeds) hear(now roster.Time, news []query.News) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	for len(news) > 0 {
@@ -198,10 +180,17 @@ func (fs *feeds) hear(now roster.Time, news []query.News) {
 	}
 }
 
-func (fs *feeds) streams() int {
+// Streams counts the readers.
+func (fs *Feeds) Streams() int {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	return fs.places.taken
 }
 
-func (fs *feeds) queries() int { return int(fs.running.Load()) }
+// Queries counts the feeds.
+func (fs *Feeds) Queries() int { return int(fs.running.Load()) }
+
+// ownsAll reports whether the ascending subregions are all of the server's own shard.
+func (fs *Feeds) ownsAll(subregions []int) bool {
+	return fs.Owned.Contains(subregions[0]) && fs.Owned.Contains(subregions[len(subregions)-1])
+}

@@ -1,7 +1,7 @@
-package httpapi
+package stream
 
 import (
-	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -10,6 +10,7 @@ import (
 	"example.com/levee/internal/ledger/resume"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/export"
+	"example.com/levee/internal/serve/problems"
 )
 
 const (
@@ -53,24 +54,20 @@ type owed struct {
 	written int
 }
 
-func (s *Server) newPlace(q api.StreamQuery) (place, error) {
-	p := place{Reader: resume.Reader{Stream: s.streamOf(q.Query)}, plan: s.Plan}
+func (fs *Feeds) newPlace(q api.StreamQuery) (place, error) {
+	p := place{Reader: resume.Reader{Stream: fs.StreamOf(q.Query)}, plan: fs.Plan}
 	if q.LastEventID != "" {
 		id, err := resume.Parse(q.LastEventID)
 		if err != nil {
-			return p, badRequest(fmt.Errorf("%s: %w", api.LastEventIDHeader, err))
+			return p, problems.New(http.StatusBadRequest, "%s: %v", api.LastEventIDHeader, err)
 		}
 		p.came = &id
 	}
 	return p, nil
 }
 
-func (s *Server) streamOf(q api.Query) uint32 {
-	return resume.StreamOf(s.Plan.ID(), int(s.Revisions.State().Era), q)
-}
-
 // open takes the reader's first answer, and begins to find what it has missed.
-func (p *place) open(f *feed, o *opening) {
+func (p *place) open(f *feed, o *Opening) {
 	p.Origin, p.Floor = o.from, o.from
 	if id := p.came; id != nil {
 		p.Origin = min(max(id.Origin, o.started), o.from)
@@ -106,7 +103,7 @@ func (p *place) await() {
 }
 
 // writeOwed writes pieces of what has been found, for as long as more says so. That is given the bytes so far.
-func (p *place) writeOwed(conn outlet, more func(written int) bool) error {
+func (p *place) writeOwed(conn Outlet, more func(written int) bool) error {
 	for i, bytes := 0, 0; i < len(p.owed); {
 		o := &p.owed[i]
 		switch {
@@ -151,7 +148,7 @@ func (p *place) sendLabel(shared *feedLabel, send func([]byte) error) error {
 		}
 		if l.Resuming {
 			again := *p.came
-			again.Tries = min(again.Tries, mostTries) + 1
+			again.Tries = min(again.Tries, MostTries) + 1
 			position, end = again.String(), "\n\n"
 		}
 	}

@@ -1,4 +1,4 @@
-package httpapi
+package stream
 
 import (
 	"context"
@@ -18,13 +18,13 @@ const (
 	resentBytes = 128 << 20
 	// pieceEntries go in one event.
 	pieceEntries = 128
-	// A replica searches for longestSearch at most. Whatever has not been found and written within longestResume is missed.
-	longestSearch = 2 * time.Second
+	// A replica searches for LongestSearch at most. Whatever has not been found and written within longestResume is missed.
+	LongestSearch = 2 * time.Second
 	longestResume = 10 * time.Second
 	// searchPause passes before a shard is asked again.
 	searchPause = 100 * time.Millisecond
-	// After mostTries connections have broken over the entries, as on a narrow link, the next only says what is missed.
-	mostTries = 2
+	// After MostTries connections have broken over the entries, as on a narrow link, the next only says what is missed.
+	MostTries = 2
 )
 
 // missedShare is what some readers have missed of one shard. The other fields are set once found is closed.
@@ -48,27 +48,10 @@ func (m *missedShare) isFound() bool {
 	}
 }
 
-var shardMissed = shardCall[resume.Request, resume.Reply]{"missed", func(s *Server, c *call, r resume.Request) (resume.Reply, error) {
-	if err := s.owns(r.Query.Subregions...); err != nil {
-		return resume.Reply{}, err
-	}
-	if err := c.permit.Expect(queryCost + partCost*time.Duration(len(r.Query.Subregions))); err != nil {
-		return resume.Reply{}, err
-	}
-	if err := c.permit.Work(c.Context()); err != nil {
-		return resume.Reply{}, err
-	}
-	defer c.permit.Rest()
-	began := time.Now()
-	return resume.Gather(s.Plan, s.Index, s.Now(), s.Node, r, func() bool {
-		return time.Since(began) < longestSearch && c.permit.Yield(c.Context()) == nil
-	}), nil
-}}
-
 // missedBy returns each shard's share of what a reader has missed. When a replica dies, its
 // readers come back in thousands with a few different ids, so those that are alike share the work.
-func (o *opening) missedBy(f *feed, id resume.ID) []owed {
-	plan, all := f.feeds.server.Plan, f.resolved.Subregions
+func (o *Opening) missedBy(f *feed, id resume.ID) []owed {
+	plan, all := f.feeds.Plan, f.resolved.Subregions
 	id = id.Shared(plan, all[len(all)-1]+1)
 	name := id.String()
 	o.mu.Lock()
@@ -77,7 +60,7 @@ func (o *opening) missedBy(f *feed, id resume.ID) []owed {
 		for _, share := range query.Split(plan, all) {
 			r := resume.Request{Query: f.resolved, ID: id}
 			r.Query.Subregions, r.Query.To = share.Subregions, query.Instant(o.from)
-			if id.Tries < mostTries {
+			if id.Tries < MostTries {
 				r.Most = max(leastResent, mostResent*len(share.Subregions)/len(all))
 			}
 			m := &missedShare{found: make(chan struct{}), to: o.from, until: time.Now().Add(longestResume), untold: share.Subregions}
@@ -113,24 +96,18 @@ func (f *feed) find(m *missedShare, shard int, r resume.Request) {
 }
 
 // askMissed asks the very process whose news the feed passes on. Another might lack something that this one will not tell of again.
-func (f *feed) askMissed(ctx context.Context, shard int, r resume.Request) (reply resume.Reply, err error) {
-	s := f.feeds.server
-	if shard == s.shard {
-		c := f.creator.within(ctx)
-		if c.permit, err = s.gate.Enter(c.client); err != nil {
-			return reply, err
-		}
-		defer c.permit.Leave()
-		return shardMissed.run(s, c, r)
+func (f *feed) askMissed(ctx context.Context, shard int, r resume.Request) (resume.Reply, error) {
+	s := f.feeds
+	if shard == s.Shard {
+		return s.Missed(ctx, f.creator, s.Index, r)
 	}
 	source, relayed := f.labelledFrom.Load().Relayed[shard]
 	if !relayed || !s.Plan.HasControl(source.By) {
-		return reply, errNotRelayed
+		return resume.Reply{}, errNotRelayed
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*longestSearch)
+	ctx, cancel := context.WithTimeout(ctx, 2*LongestSearch)
 	defer cancel()
-	err = s.peers.AskProcess(ctx, source.By, shardMissed.path(f.creator.client), r, &reply)
-	return reply, err
+	return s.Missed(ctx, f.creator, source.By, r)
 }
 
 // keep encodes a share's entries. If there is no memory for them, they are missed.
@@ -139,7 +116,7 @@ func (f *feed) keep(m *missedShare, e api.Entries) {
 		return
 	}
 	const entryBytes = 100
-	memory, err := f.feeds.resent.Enter(f.creator.client)
+	memory, err := f.feeds.resent.Enter(f.creator)
 	if err == nil {
 		err = memory.Hold(entryBytes * int64(e.Len()+2*len(e.Gaps)))
 		time.AfterFunc(time.Until(m.until), memory.Leave)

@@ -1,11 +1,11 @@
-package httpapi
+package stream
 
 import "example.com/levee/internal/serve/admit"
 
-// streamSeats counts the open streams. One client may hold up to three quarters of the limit, since a
+// seats counts the open streams. One client may hold up to three quarters of the limit, since a
 // gateway may serve thousands of people. The last eighth is kept for duty tokens, and the
 // others of one district may hold three quarters too.
-type streamSeats struct {
+type seats struct {
 	limit, taken int
 	byClient     map[admit.Client]int
 	// offDuty is by district.
@@ -13,7 +13,7 @@ type streamSeats struct {
 }
 
 // count notes that a client has taken a seat, or given one back.
-func (p *streamSeats) count(who admit.Client, change int) {
+func (p *seats) count(who admit.Client, change int) {
 	p.taken += change
 	if p.byClient[who] += change; p.byClient[who] == 0 {
 		delete(p.byClient, who)
@@ -23,7 +23,7 @@ func (p *streamSeats) count(who admit.Client, change int) {
 	}
 }
 
-func (p *streamSeats) take(who admit.Client) error {
+func (p *seats) take(who admit.Client) error {
 	switch {
 	case p.byClient[who] >= p.limit*3/4:
 		return admit.ErrSeats
@@ -34,4 +34,4 @@ func (p *streamSeats) take(who admit.Client) error {
 	return nil
 }
 
-func (p *streamSeats) free(who admit.Client) { p.count(who, -1) }
+func (p *seats) free(who admit.Client) { p.count(who, -1) }

@@ -1,4 +1,4 @@
-package httpapi
+package stream
 
 import (
 	"cmp"
@@ -21,10 +21,10 @@ const (
 	relayedEdge = 15 * time.Second
 )
 
-// leftToRounds returns where rows are left out of the first answer of a stream at another shard, or nil. They would be most of a
+// LeftToRounds returns where rows are left out of the first answer of a stream at another shard, or nil. They would be most of a
 // flood's, and the next round has them. The feed needs only the fresh ones, those that the window is about to pass, and
 // those of an unavailable part, which another replica may lack.
-func leftToRounds(a *api.Answer) *api.Missed {
+func LeftToRounds(a *api.Answer) *api.Missed {
 	left := &api.Missed{From: a.From + api.Time(relayedEdge.Milliseconds()), To: a.Watermark}
 	for _, p := range a.Subregions {
 		if p.Label != api.Unavailable {
@@ -55,9 +55,9 @@ type relayedNews struct {
 // followOtherShards returns the news of the subregions that this process does not own, and from
 // how many shards it comes. It is only news: each round asks those shards for itself.
 func (f *feed) followOtherShards(ctx context.Context) (_ <-chan relayedNews, shards int) {
-	s, relayed := f.feeds.server, make(chan relayedNews)
+	s, relayed := f.feeds, make(chan relayedNews)
 	for _, share := range query.Split(s.Plan, f.resolved.Subregions) {
-		if share.Shard != s.shard {
+		if share.Shard != s.Shard {
 			shards++
 			go f.relay(ctx, share, relayed)
 		}
@@ -66,16 +66,14 @@ func (f *feed) followOtherShards(ctx context.Context) (_ <-chan relayedNews, sha
 }
 
 // relay passes on a shard's readings and pending entries from the feed's first window on, across breaks, until ctx ends.
-// After any trouble it takes the current client, since keys and addresses change.
 func (f *feed) relay(ctx context.Context, share query.ShardSplit, relayed chan<- relayedNews) {
-	s, q := f.feeds.server, api.StreamQuery{Query: f.query.Query}
+	s, q := f.feeds, api.StreamQuery{Query: f.query.Query}
 	q.Subregions = share.Subregions
-	path := shardStreamPath + "?" + q.Values().Encode() + "&" + onBehalfOf(f.creator.client)
 	// A reader who has resumed is also owed what comes in time, but too late for a short window.
 	origin := max(f.resolved.From.Add(-s.Plan.Lag).Stamp(), s.Plan.Start.Stamp()-1)
-	last := resume.ID{Reader: resume.Reader{Stream: s.streamOf(q.Query), Origin: origin, Floor: f.resolved.From.Stamp(), New: true}}.String()
+	last := resume.ID{Reader: resume.Reader{Stream: s.StreamOf(q.Query), Origin: origin, Floor: f.resolved.From.Stamp(), New: true}}.String()
 	for ctx.Err() == nil {
-		for e, err := range s.peers.ShardClient(share.Shard).EventsAfter(ctx, path, last) {
+		for e, err := range s.Follow(ctx, f.creator, share.Shard, q, last) {
 			if err != nil {
 				break
 			}
@@ -83,7 +81,7 @@ func (f *feed) relay(ctx context.Context, share query.ShardSplit, relayed chan<-
 			switch {
 			case e.Answer != nil:
 				news.Pending, news.Readings = append(e.Answer.Pending, api.BandsOf(e.Answer.Gaps)...), e.Answer.Readings
-				news.leftOut = leftToRounds(e.Answer)
+				news.leftOut = LeftToRounds(e.Answer)
 			case e.Change != nil:
 				news.Pending, news.Readings = append(e.Change.Pending, api.BandsOf(e.Change.Gaps)...), e.Change.Readings
 				news.late.Entries = *cmp.Or(e.Change.Late, new(api.Entries))

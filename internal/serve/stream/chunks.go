@@ -1,4 +1,4 @@
-package httpapi
+package stream
 
 import (
 	"sync"
@@ -12,61 +12,61 @@ import (
 // It bounds the events that a slow reader keeps in memory.
 const mostBehind = 10 * time.Second
 
-// feedChunk is the text of some events.
-type feedChunk struct {
+// chunk is the text of some events.
+type chunk struct {
 	// ready is set once the rest is. next is nil if the feed has ended.
 	ready atomic.Bool
 	text  []byte
 	// label is set if one follows the text.
 	label *feedLabel
 	made  time.Time
-	next  *feedChunk
+	next  *chunk
 }
 
-func (p *feedChunk) isReady() bool { return p != nil && p.ready.Load() }
+func (p *chunk) isReady() bool { return p != nil && p.ready.Load() }
 
 // bytes returns the most that a reader is usually sent of it.
-func (p *feedChunk) bytes() int {
+func (p *chunk) bytes() int {
 	if p.label == nil {
 		return len(p.text)
 	}
 	return len(p.text) + len(p.label.text) + resume.LongestID
 }
 
-// feedChunks is a linked list to which one feed appends, and which each reader follows at its
+// chunks is a linked list to which one feed appends, and which each reader follows at its
 // own pace. Chunks that the slowest reader has passed are garbage.
 //
 // Readers are woken one at a time, each by the one before. Thousands woken together would fill
 // Go's run queue, and probes and queries would wait behind them. Readers wait in order, so
 // once one wakes to find nothing new, all the rest are up to date too.
-type feedChunks struct {
+type chunks struct {
 	// tail is the empty chunk that the feed will fill next. Only the feed uses it.
-	tail  *feedChunk
+	tail  *chunk
 	added *sync.Cond
 }
 
-func newFeedChunks() *feedChunks {
-	return &feedChunks{tail: new(feedChunk), added: sync.NewCond(new(sync.Mutex))}
+func newChunks() *chunks {
+	return &chunks{tail: new(chunk), added: sync.NewCond(new(sync.Mutex))}
 }
 
-func (ps *feedChunks) add(text []byte, label *feedLabel, now time.Time) {
+func (ps *chunks) add(text []byte, label *feedLabel, now time.Time) {
 	p := ps.tail
-	ps.tail = new(feedChunk)
+	ps.tail = new(chunk)
 	p.text, p.label, p.made, p.next = text, label, now, ps.tail
 	ps.release(p)
 }
 
 // end lets the readers finish. Nothing may be added afterwards.
-func (ps *feedChunks) end() { ps.release(ps.tail) }
+func (ps *chunks) end() { ps.release(ps.tail) }
 
-func (ps *feedChunks) release(p *feedChunk) {
+func (ps *chunks) release(p *chunk) {
 	ps.added.L.Lock()
 	p.ready.Store(true)
 	ps.added.L.Unlock()
 	ps.added.Signal()
 }
 
-func (ps *feedChunks) await(p *feedChunk) {
+func (ps *chunks) await(p *chunk) {
 	if p.isReady() {
 		return
 	}
@@ -80,7 +80,7 @@ func (ps *feedChunks) await(p *feedChunk) {
 
 // deliver writes every chunk from p on, until the feed ends, the token is
 // revoked, or the reader has gone or fallen behind. It leaves out nothing but stale labels.
-func (ps *feedChunks) deliver(conn outlet, p *feedChunk, to *place, allowed func() bool) {
+func (ps *chunks) deliver(conn Outlet, p *chunk, to *place, allowed func() bool) {
 	for p != nil {
 		ps.await(p)
 		if !allowed() || conn.SetWriteDeadline(p.made.Add(mostBehind)) != nil {
@@ -101,7 +101,7 @@ var gathered = sync.Pool{New: func() any { return new([16 << 10]byte) }}
 // writeReady writes a chunk, and returns the next that it has not written.
 // Small ones that are waiting go in the same write, since that is nearly all
 // of the cost: the busier the server, the less it spends on each event.
-func writeReady(conn outlet, p *feedChunk, to *place) (_ *feedChunk, err error) {
+func writeReady(conn Outlet, p *chunk, to *place) (_ *chunk, err error) {
 	room := gathered.Get().(*[16 << 10]byte)
 	defer gathered.Put(room)
 	text := room[:0]

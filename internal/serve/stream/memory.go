@@ -1,7 +1,8 @@
-package httpapi
+package stream
 
 import (
 	"sync"
+	"unsafe"
 
 	"example.com/levee/internal/ledger/sheet"
 	"example.com/levee/internal/proto/roster"
@@ -13,6 +14,8 @@ const (
 	feedBytes = 192 << 20
 	// leastFeedBytes is about what a feed takes with an empty answer, and newsBytes what an entry of its news does.
 	leastFeedBytes, newsBytes = 8 << 10, 64
+	// These are for an entry of the lists of sensors and sheets.
+	sensorBytes, sheetBytes = 8, int64(unsafe.Sizeof(sheet.Sheet{}))
 	// mostBorrowed is the memory for other shards' rows, beyond which new feeds that need any are refused. It holds
 	// ten minutes of every pressure of three million sensors.
 	mostBorrowed = 256 << 20
@@ -20,12 +23,13 @@ const (
 
 // holdMemory charges for what the feed keeps. A new feed is refused as soon as memory is short, so that one which stands need not end.
 func (f *feed) holdMemory() error {
-	bytes := leastFeedBytes + 2*room(f.query.Sensors) + footprint(f.events.Head()) + room(f.events.Sheets()) + newsBytes*int64(f.events.Unconfirmed())
+	bytes := leastFeedBytes + 2*sensorBytes*int64(cap(f.query.Sensors)) + f.feeds.Footprint(f.events.Head())
+	bytes += sheetBytes*int64(cap(f.events.Sheets())) + newsBytes*int64(f.events.Unconfirmed())
 	for _, gaps := range f.events.GapSheets() {
 		bytes += int64(sheet.Bytes(gaps))
 	}
 	if !f.labelled {
-		if f.feeds.borrowed.full() && !f.feeds.server.ownsAll(f.resolved.Subregions) {
+		if f.feeds.borrowed.full() && !f.feeds.ownsAll(f.resolved.Subregions) {
 			return admit.ErrFull
 		}
 		if err := f.memory.Hold(bytes); err != nil {

@@ -1,4 +1,4 @@
-package httpapi
+package stream
 
 import (
 	"io"
@@ -12,7 +12,7 @@ import (
 )
 
 // readerOf returns the client's end of a connection that is sent the chunks from now on.
-func readerOf(ps *feedChunks) net.Conn {
+func readerOf(ps *chunks) net.Conn {
 	near, far := net.Pipe()
 	first := ps.tail
 	go func() {
@@ -23,7 +23,7 @@ func readerOf(ps *feedChunks) net.Conn {
 }
 
 func TestAReaderGetsEveryEventUntilItFallsBehind(t *testing.T) {
-	ps := newFeedChunks()
+	ps := newChunks()
 	conn := readerOf(ps)
 	var want string
 	for i, size := range []int{1, 1, 9000, 9000, 1, 40_000, 1, 1} {
@@ -39,7 +39,7 @@ func TestAReaderGetsEveryEventUntilItFallsBehind(t *testing.T) {
 
 // Readers wake each other, so one that is lost from the line would hang this test.
 func TestEveryReaderIsWokenWhileOneIsStuck(t *testing.T) {
-	ps := newFeedChunks()
+	ps := newChunks()
 	defer readerOf(ps).Close()
 	conns := make([]net.Conn, 50)
 	for i := range conns {
@@ -80,7 +80,7 @@ func (w *writes) Write(text []byte) (int, error) {
 }
 
 func TestWaitingChunksShareAWriteAndAreLeftAsTheyWere(t *testing.T) {
-	ps := newFeedChunks()
+	ps := newChunks()
 	first, shared := ps.tail, make([]byte, 1, 9)
 	for _, text := range [][]byte{shared, {1}, make([]byte, 16<<10-2), {1}} {
 		ps.add(text, nil, time.Now())

@@ -1,4 +1,4 @@
-package httpapi
+package stream
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"math/bits"
 	"time"
 
-	"example.com/levee/api"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/ledger/resume"
 	"example.com/levee/internal/ledger/sheet"
@@ -22,17 +21,14 @@ type round struct {
 	held, heldGaps, sheets []sheet.Sheet
 	// mayOpen is set if its answer may be some reader's first.
 	mayOpen bool
-	answer  *api.Answer
-	permit  *admit.Permit
+	answer  Answer
 	err     error
-	// doubtedShards are those of its call.
-	doubtedShards []int
 }
 
 // joined is readers whose first answer must be that of a round begun since
 // they came, as promise 4 demands of any query.
 type joined struct {
-	readers []*reader
+	readers []*Reader
 	first   query.Round
 }
 
@@ -46,7 +42,7 @@ const fewShards = 3
 // whole levee are all in one step, at every process, so that they share batches too.
 func (f *feed) untilNextRound() time.Duration {
 	step := query.AskEvery
-	if len(f.resolved.Subregions) <= fewShards*f.feeds.server.Plan.ShardSize {
+	if len(f.resolved.Subregions) <= fewShards*f.feeds.Plan.ShardSize {
 		step >>= bits.Len64(uint64(f.feeds.running.Load() / feedsInStep))
 	}
 	return query.AskEvery - time.Duration(time.Now().UnixNano())%step
@@ -69,10 +65,10 @@ func (f *feed) begin(ctx context.Context) {
 	}
 	f.feeds.mu.Unlock()
 	r.mayOpen = len(f.waiting) > 0
-	c := f.creator.within(ctx)
-	c.client.Round = f.labelled
+	who := f.creator
+	who.Round = f.labelled
 	go func() {
-		r.err = f.ask(c, &r)
+		r.err = f.ask(ctx, who, &r)
 		select {
 		case f.answers <- r:
 		case <-ctx.Done():
@@ -83,46 +79,37 @@ func (f *feed) begin(ctx context.Context) {
 
 // showLife sends a keepAlive, once the state machine has shown that it runs. If that is stuck, the readers move on.
 func (f *feed) showLife() {
-	f.feeds.server.own.AwaitTurn()
+	f.feeds.Ledger.AwaitTurn()
 	f.publish(keepAlive, nil)
 }
 
-// ask answers the query as a request of the creator's would be answered.
-func (f *feed) ask(c *call, r *round) (err error) {
-	s := f.feeds.server
-	q, err := s.resolve(f.query.Query)
+// ask answers the query as a request of the client's would be answered.
+func (f *feed) ask(ctx context.Context, who admit.Client, r *round) (err error) {
+	s := f.feeds
+	q, err := s.Resolve(f.query.Query)
 	if err != nil {
 		return err
 	}
-	r.permit, err = s.gate.Enter(c.client)
-	if err != nil {
-		return err
-	}
-	defer r.permit.Rest()
-	c.permit = r.permit
 	q.Sliding, q.Sheets = f.query.Last != 0, true
 	if !s.ownsAll(q.Subregions) {
 		q.Held, q.HeldGaps = sheet.MarksOf(r.held), sheet.MarksOfEach(r.heldGaps)
 	}
-	r.answer, err = s.answer(c, q)
-	if err != nil {
+	if r.answer, err = s.Ask(ctx, who, q); err != nil {
 		return err
 	}
-	query.ConcludeRound(s.Plan, f.query.Query, r.answer, r.mayOpen || f.query.AllParts)
-	r.doubtedShards = c.doubtedShards
-	if r.sheets, err = sheet.Restore(r.answer.Sheets, r.held); err != nil {
+	defer r.answer.Rest()
+	a := r.answer.Answer
+	query.ConcludeRound(s.Plan, f.query.Query, a, r.mayOpen || f.query.AllParts)
+	if r.sheets, err = sheet.Restore(a.Sheets, r.held); err != nil {
 		return err
 	}
-	r.answer.GapSheets, err = sheet.RestoreGaps(r.answer.GapSheets, r.heldGaps)
+	a.GapSheets, err = sheet.RestoreGaps(a.GapSheets, r.heldGaps)
 	return err
 }
 
 func (r *round) release() {
-	if r.err == nil {
-		recycle(r.answer)
-	}
-	if r.permit != nil {
-		r.permit.Leave()
+	if r.answer.Answer != nil {
+		r.answer.Release()
 	}
 }
 
@@ -130,21 +117,21 @@ func (r *round) release() {
 func (f *feed) finish(r round) error {
 	defer r.release()
 	f.rounds--
-	s, err := f.feeds.server, r.err
+	s, a, err := f.feeds, r.answer.Answer, r.err
 	if err == nil {
-		err = f.checkFresh(r.answer)
+		err = f.checkFresh(a)
 	}
 	if err != nil {
 		_, refused := errors.AsType[*admit.Refusal](err)
 		// Overload only costs labels. Ending the feed would have all its readers ask for whole answers.
 		if (refused || problems.OverloadIn(err) != nil) && f.labelled {
-			s.refusals.last.Store(new(time.Now()))
+			s.NoteRefusal()
 			return f.holdMemory()
 		}
 		return err
 	}
 	before := f.events.Sheets()
-	restored := *r.answer // the feed keeps the list of sheets, and the answer's own is used again
+	restored := *a // the feed keeps the list of sheets, and the answer's own is used again
 	restored.Sheets = r.sheets
 	change, label := f.events.Confirm(r.Round, &restored)
 	if label == nil {
@@ -158,15 +145,15 @@ func (f *feed) finish(r round) error {
 		change = nil // no reader is there yet to be told
 	}
 	f.labelled = true
-	s.marksOf(r.answer, r.doubtedShards).markLabel(label)
+	r.answer.Mark(label)
 	label.Missed = query.Owed(s.Plan, label.Missed)
-	marked := feedLabel{Labeling: label, position: f.tracker.Confirm(r.sources, r.answer).Text(), untold: f.untold && label.Missed != nil,
-		stale: s.staleAt(r.answer)}
+	marked := feedLabel{Labeling: label, position: f.tracker.Confirm(r.sources, a).Text(), untold: f.untold && label.Missed != nil,
+		stale: s.staleAt(a)}
 	f.untold = false
 	f.labelledFrom.Store(new(r.sources))
 	if err := f.post(&marked, change); err != nil {
 		return err
 	}
-	f.open(r.Round, marked, time.Now().Add(s.freshFor(r.answer)+sendingTime))
+	f.open(r.Round, marked, time.Now().Add(s.freshFor(a)+sendingTime))
 	return nil
 }

@@ -1,4 +1,4 @@
-package httpapi
+package stream
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"example.com/levee/internal/ledger/resume"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/buffers"
 	"example.com/levee/internal/serve/export"
 )
 
@@ -23,13 +24,13 @@ var keepAlive = []byte(":\n\n")
 
 // feed runs one standing query for all its readers.
 type feed struct {
-	feeds    *feeds
+	feeds    *Feeds
 	name     feedName
 	query    api.StreamQuery
 	resolved query.Query
-	// creator is the call that started it. Its work counts against that client's share.
-	creator    *call
-	feedChunks *feedChunks
+	// creator is the client that started it, against whose share its work counts.
+	creator admit.Client
+	chunks  *chunks
 	// heard is signalled when the ledger has news, and wanted when a reader joins.
 	heard, wanted signal
 	// ended is closed once err is set.
@@ -40,7 +41,7 @@ type feed struct {
 
 	// These fields are guarded by the lock of feeds.
 	readers int
-	joining []*reader
+	joining []*Reader
 
 	unreadMu sync.Mutex
 	unread   query.Unread
@@ -68,12 +69,12 @@ type feed struct {
 	waiting []joined
 }
 
-func newFeed(fs *feeds, name feedName, q api.StreamQuery, resolved query.Query, creator *call, memory *admit.Permit) *feed {
+func newFeed(fs *Feeds, name feedName, q api.StreamQuery, resolved query.Query, creator admit.Client, memory *admit.Permit) *feed {
 	return &feed{
 		feeds: fs, name: name, query: q, resolved: resolved, creator: creator,
 		heard: make(signal, 1), wanted: make(signal, 1), ended: make(chan struct{}),
-		events: query.Feed{AllParts: q.AllParts, Choice: resolved.Choice(fs.server.Plan)}, memory: memory, feedChunks: newFeedChunks(), answers: make(chan round),
-		tracker: resume.Tracker{Plan: fs.server.Plan, Control: fs.server.Index}, relayed: map[int]resume.Position{},
+		events: query.Feed{AllParts: q.AllParts, Choice: resolved.Choice(fs.Plan)}, memory: memory, chunks: newChunks(), answers: make(chan round),
+		tracker: resume.Tracker{Plan: fs.Plan, Control: fs.Index}, relayed: map[int]resume.Position{},
 	}
 }
 
@@ -96,7 +97,7 @@ func (f *feed) run() {
 	f.feeds.mu.Lock()
 	f.feeds.end(f, err)
 	f.feeds.mu.Unlock()
-	f.feedChunks.end()
+	f.chunks.end()
 }
 
 func (f *feed) serve(ctx context.Context) (err error) {
@@ -121,7 +122,7 @@ func (f *feed) serve(ctx context.Context) (err error) {
 		case r := <-f.answers:
 			began := time.Now()
 			err = f.finish(r)
-			f.cost = f.feeds.server.costOf(&f.resolved) + time.Since(began)
+			f.cost = f.feeds.Cost(&f.resolved) + time.Since(began)
 		case news := <-relayed:
 			if err = f.hearRelayed(news); f.begun.IsZero() && !awaitsRelays() {
 				due.Reset(0)
@@ -161,13 +162,13 @@ func (f *feed) hear(now roster.Time, news []query.News) {
 
 // readNews passes on what this shard's ledger has learnt.
 func (f *feed) readNews() error {
-	s := f.feeds.server
-	f.level = s.own.Level()
+	s := f.feeds
+	f.level = s.Ledger.Level()
 	f.unreadMu.Lock()
 	unread := f.unread
 	f.unread = query.Unread{}
 	f.unreadMu.Unlock()
-	news, late := unread.Read(f.resolved, s.Now(), s.own.Known)
+	news, late := unread.Read(f.resolved, s.Now(), s.Ledger.Known)
 	return f.postNews(late, news)
 }
 
@@ -193,8 +194,8 @@ func (f *feed) joinSpacing() time.Duration {
 
 // post publishes some changes and then a label. Any of them may be nil.
 func (f *feed) post(label *feedLabel, changes ...*api.Change) (err error) {
-	room := takeBuffer(export.Piece)
-	defer returnBuffer(room)
+	room := buffers.Take(export.Piece)
+	defer buffers.Return(room)
 	text := *room
 	for _, c := range changes {
 		if c != nil && err == nil {
@@ -217,5 +218,5 @@ func (f *feed) post(label *feedLabel, changes ...*api.Change) (err error) {
 
 func (f *feed) publish(text []byte, label *feedLabel) {
 	f.posted = time.Now()
-	f.feedChunks.add(text, label, f.posted)
+	f.chunks.add(text, label, f.posted)
 }

@@ -1,4 +1,4 @@
-package httpapi
+package stream
 
 import (
 	"sync"
@@ -24,41 +24,41 @@ const (
 
 // checkFresh refuses an answer that was held up in this process.
 func (f *feed) checkFresh(a *api.Answer) error {
-	if f.feeds.server.freshFor(a) < 0 {
+	if f.feeds.freshFor(a) < 0 {
 		return admit.ErrBusy
 	}
 	return nil
 }
 
 // freshFor returns how much longer a round's answer may be given a label. That is negative if it is too old already.
-func (s *Server) freshFor(a *api.Answer) time.Duration {
-	trip := s.fan.RoundTrip()
-	longest := s.peers.Patience + peer.StorageTrips*trip
-	wait, shard := s.Plan.Deadline+2*s.own.RoundTrip(), s.shard
+func (fs *Feeds) freshFor(a *api.Answer) time.Duration {
+	trip := fs.FarTrip()
+	longest := fs.Patience() + peer.StorageTrips*trip
+	wait, shard := fs.Plan.Deadline+2*fs.Ledger.RoundTrip(), fs.Shard
 	for _, p := range a.Subregions {
-		if of := s.Plan.ShardOf(p.Subregion); of != shard && of != s.shard {
-			shard, wait = of, max(wait, s.Plan.Deadline+2*trip)
-			if query.Unanswered(p) || s.slowShards.within(of, longest) {
+		if of := fs.Plan.ShardOf(p.Subregion); of != shard && of != fs.Shard {
+			shard, wait = of, max(wait, fs.Plan.Deadline+2*trip)
+			if query.Unanswered(p) || fs.WasSlow(of, longest) {
 				wait = max(wait, longest) // or one shard's trouble would cost every label
 			}
 		}
 	}
-	return wait + mostHeldUp - s.ageOf(a)
+	return wait + mostHeldUp - fs.ageOf(a)
 }
 
-func (s *Server) ageOf(a *api.Answer) time.Duration { return s.Now().Sub(query.Instant(a.To)) }
+func (fs *Feeds) ageOf(a *api.Answer) time.Duration { return fs.Now().Sub(query.Instant(a.To)) }
 
 // staleAt returns the time after which the label of a round's answer may no longer be written.
-func (s *Server) staleAt(a *api.Answer) time.Time {
+func (fs *Feeds) staleAt(a *api.Answer) time.Time {
 	// The second is the longer only if the network's deadline has been raised.
-	life := max(api.LabelPatience-sendingTime, s.peers.Patience+mostHeldUp) + tripsAllowed*s.distance()
-	return time.Now().Add(min(s.freshFor(a)+sendingTime, life-s.ageOf(a)))
+	life := max(api.LabelPatience-sendingTime, fs.Patience()+mostHeldUp) + tripsAllowed*fs.Distance()
+	return time.Now().Add(min(fs.freshFor(a)+sendingTime, life-fs.ageOf(a)))
 }
 
-// distance returns the round trip to the furthest storage node, as far as the links explain it. A process that is
+// Distance returns the round trip to the furthest storage node, as far as the links explain it. A process that is
 // overloaded reads its replies late, and would take its own delay for distance just when its labels are stale.
-func (s *Server) distance() time.Duration {
-	return s.feeds.trips.note(time.Now(), max(s.own.RoundTrip(), s.fan.RoundTrip()))
+func (fs *Feeds) Distance() time.Duration {
+	return fs.trips.note(time.Now(), max(fs.Ledger.RoundTrip(), fs.FarTrip()))
 }
 
 // recentLeast is the least of the durations that it was given in the last one or two spells.

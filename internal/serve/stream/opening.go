@@ -1,8 +1,7 @@
-package httpapi
+package stream
 
 import (
 	"cmp"
-	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -11,6 +10,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/serve/admit"
+	"example.com/levee/internal/serve/buffers"
 	"example.com/levee/internal/serve/export"
 )
 
@@ -24,10 +24,12 @@ const (
 	openingRows    = 1024
 )
 
-// opening is a whole answer and its label, from which the feed's events go on. Readers who join together share one.
-type opening struct {
+// Opening is a whole answer and its label, from which the feed's events go on. Readers who join together share one.
+type Opening struct {
 	answer *query.Snapshot
-	label  *feedChunk
+	// headBytes is the memory of the answer, but for its rows.
+	headBytes int64
+	label     *chunk
 	// stale is when it is too old to begin with.
 	stale time.Time
 	// The answer has what was taken after from. Nothing was taken until after started.
@@ -54,85 +56,75 @@ func (f *feed) open(confirmed query.Round, label feedLabel, stale time.Time) {
 	}
 }
 
-func (f *feed) newOpening(label feedLabel, stale time.Time) *opening {
+func (f *feed) newOpening(label feedLabel, stale time.Time) *Opening {
 	answer := f.events.Snapshot()
 	a := answer.Head
 	// The answer bears its label, so that follows it however long the answer has taken.
 	label.stale = time.Time{}
-	o := &opening{answer: answer, stale: stale, from: max(a.From, a.Started-1), started: a.Started - 1, missed: map[string][]owed{},
-		label: &feedChunk{label: &label, made: f.posted, next: f.feedChunks.tail}}
+	o := &Opening{answer: answer, headBytes: f.feeds.Footprint(a), stale: stale, from: max(a.From, a.Started-1), started: a.Started - 1, missed: map[string][]owed{},
+		label: &chunk{label: &label, made: f.posted, next: f.chunks.tail}}
 	o.label.ready.Store(true)
 	for _, p := range a.Subregions {
-		if shard := f.feeds.server.Plan.ShardOf(p.Subregion); query.Unanswered(p) && !slices.Contains(o.unanswered, shard) {
+		if shard := f.feeds.Plan.ShardOf(p.Subregion); query.Unanswered(p) && !slices.Contains(o.unanswered, shard) {
 			o.unanswered = append(o.unanswered, shard)
 		}
 	}
 	return o
 }
 
-// begin sends the headers and the first answer and, if that was slow, the events that
-// queued behind it. It returns no outlet if the stream ends there.
-func (r *reader) begin(c *call, allowed func() bool) (outlet, *feedChunk, error) {
-	c.permit.Vacate() // a crowd would otherwise leave no seat for the round that it waits for
-	var o *opening
+// Await returns the reader's first answer, once that has come and the call may be sent it.
+func (r *Reader) Await(c Call) (*Opening, error) {
+	c.Permit.Vacate() // a crowd would otherwise leave no seat for the round that it waits for
 	select {
-	case o = <-r.opening:
+	case o := <-r.opening:
+		return o, o.admit(c)
 	case <-r.feed.ended:
-		return nil, nil, r.feed.err
-	case <-c.Context().Done():
-		return nil, nil, c.Context().Err()
+		return nil, r.feed.err
+	case <-c.Context.Done():
+		return nil, c.Context.Err()
 	}
-	if err := o.admit(c); err != nil {
-		return nil, nil, err
-	}
-	if c.Method == http.MethodHead {
-		c.begin(http.StatusOK, api.StreamContentType)
-		return nil, nil, nil
-	}
-	markRoundTrip(c, r.feed.feeds.server.distance())
-	conn, err := c.openOutlet()
-	if err != nil {
-		return nil, nil, err
-	}
+}
+
+// Begin sends the first answer and, if that was slow, the events that queued behind it. Deliver sends the rest.
+func (r *Reader) Begin(c Call, o *Opening, conn Outlet, allowed func() bool) {
 	r.place.open(r.feed, o)
-	next, latest := o.label, time.Now().Add(longestOpening)
-	if err = o.writeAnswer(c, conn, latest); err == nil {
-		err = c.whileRead(conn.SetWriteDeadline, latest, func() (err error) {
-			next, err = r.catchUp(c, conn, o.label, allowed)
+	latest := time.Now().Add(longestOpening)
+	err := o.writeAnswer(c, conn, latest)
+	if err == nil {
+		err = c.WhileRead(conn.SetWriteDeadline, latest, func() (err error) {
+			r.next, err = r.catchUp(c, conn, o.label, allowed)
 			return err
 		})
 	}
 	if err != nil {
-		next = nil // the reader has gone, and there is nobody to tell
+		r.next = nil // the reader has gone, and there is nobody to tell
 	}
-	return conn, next, nil
 }
 
 // admit returns once a reader has the memory and a core to be sent the answer, unless that is stale by then.
-func (o *opening) admit(c *call) error {
-	cost := queryCost + openingRowCost*time.Duration(o.answer.MostRows())
-	if err := cmp.Or(c.mayGet(), c.permit.Expect(min(cost, longCost))); err != nil {
+func (o *Opening) admit(c Call) error {
+	if err := c.MayGet(); err != nil {
 		return err
 	}
-	if err := c.permit.Work(c.Context()); err != nil {
+	if err := c.Admit(openingRowCost * time.Duration(o.answer.MostRows())); err != nil {
 		return err
 	}
 	if time.Now().After(o.stale) {
 		return admit.ErrBusy
 	}
-	return hold(c, footprint(o.answer.Head))
+	return c.Hold(o.headBytes)
 }
 
 // writeAnswer encodes the answer a piece at a time, so however many rows it has, they take no memory.
-func (o *opening) writeAnswer(c *call, conn outlet, latest time.Time) error {
-	buf := takeBuffer(2 * export.Piece)
-	defer returnBuffer(buf)
+func (o *Opening) writeAnswer(c Call, conn Outlet, latest time.Time) error {
+	buf := buffers.Take(2 * export.Piece)
+	defer buffers.Return(buf)
 	text := append(*buf, "event: "+api.AnswerEvent+"\ndata: "...)
 	send := func() error {
 		if time.Now().After(latest) {
 			return os.ErrDeadlineExceeded
 		}
-		return c.whileRead(conn.SetWriteDeadline, latest, func() error {
+		return c.WhileRead(conn.SetWriteDeadline, latest, func() error {
 			_, err := conn.Write(text)
 			text = text[:0]
 			return err
@@ -145,15 +137,15 @@ func (o *opening) writeAnswer(c *call, conn outlet, latest time.Time) error {
 		if err := send(); err != nil {
 			return err
 		}
-		return c.permit.Work(c.Context())
+		return c.Permit.Work(c.Context)
 	})
 	if err != nil {
 		return err
 	}
 	rows := make([]api.Reading, 0, min(openingRows, o.answer.MostRows()))
 	var leftOut *api.Missed
-	if c.URL.Path == shardStreamPath {
-		leftOut = leftToRounds(o.answer.Head)
+	if c.Relayed {
+		leftOut = LeftToRounds(o.answer.Head)
 	}
 	for r := range o.answer.Rows() {
 		if leftOut.Covers(r) {
@@ -174,11 +166,11 @@ func (o *opening) writeAnswer(c *call, conn outlet, latest time.Time) error {
 }
 
 // catchUp sends what a reader missed in its break, its first label, and the events that have queued. It returns the next chunk.
-func (r *reader) catchUp(c *call, conn outlet, first *feedChunk, allowed func() bool) (next *feedChunk, err error) {
+func (r *Reader) catchUp(c Call, conn Outlet, first *chunk, allowed func() bool) (next *chunk, err error) {
 	if len(r.place.owed) > 0 {
-		_ = c.permit.Hold(0) // it fails only if the next write will
+		_ = c.Permit.Hold(0) // it fails only if the next write will
 		r.place.await()
-		if err := c.mayGet(); err != nil {
+		if err := c.MayGet(); err != nil {
 			return nil, err
 		}
 		err = r.place.writeOwed(conn, func(written int) bool { return written < bytesBeforeLabel })
