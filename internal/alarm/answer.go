@@ -18,8 +18,8 @@ func (e *Episode) Answer(now roster.Time, step Step, a api.Action) *Event {
 	ev := &Event{At: max(now, e.Events[len(e.Events)-1].At), Step: step, Finding: Finding{Kind: e.Kind}, Of: e.Opened, During: e.During, Action: &a,
 		OnlyShown: step == Clear, UntilEnd: step == Clear}
 	for i := range e.Rows {
-		r := &e.Rows[i]
-		ev.Shown = append(ev.Shown, Shown{At: r.Generation, Cause: e.name(r.rowKey), Cells: r.Steps, Reminded: r.Reminded})
+		shown := e.Rows[i].Show()
+		ev.Shown = append(ev.Shown, Shown{At: shown.Generation, Cause: e.name(e.Rows[i].rowKey), Cells: shown.Steps, Reminded: shown.Reminded})
 	}
 	return ev
 }
@@ -58,7 +58,7 @@ func (in Incident) asks() string {
 		e := &in[i]
 		for j := range e.Rows {
 			if r := &e.Rows[j]; r.Open() && e.Open() || r.Asks() || i == len(in)-1 {
-				all = append(all, listedRow{Subregion: e.Subregion, Cause: r.Cause, Level: r.Level, Generation: r.Generation, Reminded: r.Reminded, Steps: r.Steps})
+				all = append(all, listedRow{Subregion: e.Subregion, Cause: r.Cause, Level: r.Level, Generation: r.Generation, Reminded: r.Reminded, Steps: r.Show().Steps})
 			}
 		}
 	}
@@ -112,13 +112,13 @@ func (in Incident) AsShown(shown api.Shown) (saw Incident, whole bool, err error
 }
 
 // asListed returns the episode with only the rows that a list had of it, and those as they were.
-// A row is the episode's if that has the Raise which opened it. No listed step counts for more than the row has reached.
+// A row is the episode's if that has the event which began its generation. No listed step counts for more than the row has reached.
 func (e *Episode) asListed(listed []listedRow) Episode {
 	seen := *e
 	seen.Rows = nil
 	for _, l := range listed {
 		r := e.row(rowKey{l.Cause, l.Level})
-		if l.Subregion == e.Subregion && r != nil && l.Steps.Any() && e.raisedAt(l.Generation) {
+		if l.Subregion == e.Subregion && r != nil && l.Steps != "" && e.raisedAt(l.Generation) {
 			seen.Rows = append(seen.Rows, Row{r.rowKey, cell.Row{Generation: l.Generation, Steps: l.Steps.Within(r.Highest), Reminded: l.Reminded}})
 		}
 	}
@@ -126,7 +126,7 @@ func (e *Episode) asListed(listed []listedRow) Episode {
 }
 
 func (e *Episode) raisedAt(t roster.Time) bool {
-	return slices.ContainsFunc(e.Events, func(ev *Event) bool { return ev.At == t && ev.Step == Raise })
+	return slices.ContainsFunc(e.Events, func(ev *Event) bool { return ev.At == t && ev.IsNews() })
 }
 
 // asRaised is asListed for a request that names no cells. It has seen those that had asked by its Raised, in its Affected.

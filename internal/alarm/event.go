@@ -75,7 +75,7 @@ const (
 	End
 	Acknowledge
 	Clear
-	// Amend gives an episode a graver peak, higher steps or a reminder. It opens and closes nothing.
+	// Amend gives an episode a graver peak, further cells, higher steps, a reminder or calm cells. It opens and closes no episode.
 	Amend
 	// Withdraw undoes the Acknowledge or Clear that has the same Action.
 	Withdraw
@@ -98,6 +98,10 @@ type Event struct {
 	Home Home `cbor:",omitzero"`
 	// Eased is set on a silence's Raise once half of its sensors have been heard again or retired. Its steps then fall to the Finding's.
 	Eased bool `cbor:",omitempty"`
+	// Renewal is set on a danger's Raise that only renews its words. Its Cells are those that its writer had open, so they open none that has closed.
+	Renewal bool `cbor:",omitempty"`
+	// Calm is set on an Amend. It has the cells that close, in the row of the Finding's class and level.
+	Calm cell.Steps `cbor:",omitempty"`
 	// Reminder is when one fell due. It is set on an Amend, or on the Raise of a late danger that has lasted until then.
 	Reminder roster.Time `cbor:",omitempty"`
 

@@ -110,7 +110,7 @@ func (b Block) HandOver(e *Episode, now roster.Time) (raises []*Event) {
 		ev.At, ev.Home, ev.Bystanders, ev.Proven = now, home, e.Events[0].Bystanders, e.Proven
 		ev.Number, ev.Round, ev.Continues, ev.Deed = 0, 0, false, 0
 		if keys := f.rows(); f.Cells != "" && e.row(keys[len(keys)-1]) != nil {
-			ev.Cells = e.row(keys[len(keys)-1]).Steps
+			ev.Cells = e.row(keys[len(keys)-1]).Standing()
 		}
 		for _, d := range e.Doubts {
 			if d.Cause == f.Cause {

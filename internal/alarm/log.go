@@ -230,7 +230,7 @@ func (l *Log) isNews(f *Finding, open *Episode, cleared *Event) bool {
 	if open != nil {
 		return open.WouldAsk(f)
 	}
-	return cleared != nil && cleared.Cells != "" && !Incident{*l.Latest(f.Kind)}.HasShown(f)
+	return cleared != nil && cleared.Cells != "" && Incident{*l.Latest(f.Kind)}.Unshown(f, cleared.At).Any()
 }
 
 // End takes the news that a cause is over. It leaves alone an episode that

@@ -76,30 +76,44 @@ func (e *Episode) row(key rowKey) *Row {
 // OpenCells returns the steps of a row that is open. That is a danger's class and level, or another trouble's cause and 0.
 func (e *Episode) OpenCells(class string, level int) cell.Steps {
 	if r := e.row(rowKey{class, level}); r != nil && r.Open() {
-		return r.Steps
+		return r.Standing()
 	}
 	return ""
 }
 
-// HasShown reports whether the cells of a finding have all been at its steps in one of the episodes, if only for a time.
-// An earlier release's danger had no cells, and has shown all.
-func (in Incident) HasShown(f *Finding) bool {
+// CellsOpenSince is OpenCells without those that have closed since some time, and opened again.
+func (e *Episode) CellsOpenSince(class string, level int, t roster.Time) cell.Steps {
+	if r := e.row(rowKey{class, level}); r != nil && r.Open() {
+		return r.StandingSince(t)
+	}
+	return ""
+}
+
+// Calming returns the event that closes some cells of a danger's row, which were calm in the window that ends at judged.
+func (e *Episode) Calming(now, judged roster.Time, class string, level int, cells cell.Steps) *Event {
+	f := Finding{Kind: e.Kind, Class: class, Extent: Extent{Level: level}}
+	return &Event{At: now, Step: Amend, Finding: f, Of: e.Opened, During: Span{From: judged, To: judged}, Calm: cells}
+}
+
+// Unshown returns those cells of a finding that have not been at its steps in any of the episodes. The finding is of the window that ends
+// at some time, so a cell that was calm before then must have been so since. An earlier release's danger had no cells, and has shown all.
+func (in Incident) Unshown(f *Finding, judged roster.Time) cell.Steps {
 	keys, highest := f.rows(), cell.Steps("")
 	for i := range in {
 		if in[i].row(rowKey{"", f.Level}) != nil && f.Class != "" {
-			return true
+			return ""
 		} else if r := in[i].row(keys[len(keys)-1]); r != nil {
-			highest = highest.Join(r.Highest)
+			highest = highest.Join(r.ShownFor(judged))
 		}
 	}
-	return !f.steps(highest).Passes(highest)
+	return f.steps(highest).Beyond(highest)
 }
 
 // WouldAsk reports whether a Raise of a finding would open a cell or raise a step.
 func (e *Episode) WouldAsk(f *Finding) bool {
 	return !f.Sequel && slices.ContainsFunc(f.rows(), func(key rowKey) bool {
 		r := e.row(key)
-		return r == nil || !r.Open() || f.steps(r.Steps).Passes(r.Steps)
+		return r == nil || !r.Open() || f.steps(r.Standing()).Passes(r.Standing())
 	})
 }
 
@@ -123,23 +137,29 @@ func (e *Episode) raiseCells(ev *Event) (asks bool) {
 		if r.Closed = r.Closed || anew; ev.Eased && r.Open() && !r.Asks() {
 			r.Ease(ev.At, ev.steps(""))
 		}
-		if ask.add(r.Raise(ev.At, ev.steps(e.OpenCells(key.Cause, key.Level)))); ev.Reminder != 0 && r.Remind(ev.Reminder) {
-			ask.add(r.Steps, cell.Reminder)
+		found := ev.steps(e.OpenCells(key.Cause, key.Level))
+		if ev.Renewal && r.Open() {
+			found = r.WithoutCalm(found.Within(ev.Cells))
+		}
+		if ask.add(r.Raise(ev.At, found)); ev.Reminder != 0 && r.Remind(ev.Reminder) {
+			ask.add(r.Standing(), cell.Reminder)
 		}
 	}
 	return e.noteAsk(ask)
 }
 
-// amendCells takes the steps or the reminder of an Amend. Only open rows take either.
+// amendCells takes the steps, the reminder or the calm of an Amend. Only open rows take any.
 func (e *Episode) amendCells(ev *Event) {
 	ask := Ask{At: ev.At, Level: ev.Level}
 	for i := range e.Rows {
 		switch r := &e.Rows[i]; {
 		case !r.Open() || !e.Open():
 		case ev.Reminder != 0 && r.Remind(ev.Reminder):
-			ask.add(r.Steps, cell.Reminder)
+			ask.add(r.Standing(), cell.Reminder)
+		case ev.Calm != "" && r.rowKey == rowKey{ev.Class, ev.Level}:
+			r.Calm(ev.Judged(), ev.Calm)
 		case ev.Cells != "" && slices.Contains(ev.rows(), r.rowKey):
-			ask.add(r.Raise(ev.At, ev.steps(r.Steps)))
+			ask.add(r.Raise(ev.At, ev.steps(r.Standing())))
 		}
 	}
 	e.noteAsk(ask)
@@ -200,7 +220,7 @@ func LastReminder(now, began roster.Time, remind time.Duration) roster.Time {
 
 // Reminder returns the event by which an open episode asks again for the one that fell due at some time, or nil if it need not.
 func (e *Episode) Reminder(now, due roster.Time) *Event {
-	if !slices.ContainsFunc(e.Rows, func(r Row) bool { return r.Open() && r.Generation < due && r.Reminded != due }) {
+	if !slices.ContainsFunc(e.Rows, func(r Row) bool { return r.Open() && r.Opened < due && r.Reminded != due }) {
 		return nil
 	}
 	return &Event{At: now, Step: Amend, Finding: Finding{Kind: e.Kind}, Of: e.Opened, Reminder: due}
@@ -249,14 +269,16 @@ func (e *Episode) cells(ever bool) (all []api.CellRun) {
 	}
 	for i := range e.Rows {
 		r := &e.Rows[i]
-		asking, stands := r.Asking(), ever || r.Open() && e.Open()
+		asking, standing := r.Asking(), r.Standing()
 		for place, step := range r.Steps.Open() {
+			_, stands := standing.At(place)
+			stands = ever || stands && r.Open() && e.Open()
 			c := api.CellRun{KM: e.lengthOf(place, r.Steps), Step: int(step), Unplaced: place == cell.Whole}
 			if _, c.Asks = asking.At(place); stands {
 				c.Level = levels[r.Level]
 			}
 			// Once a row has places, its whole subregion is news only while it asks. That of a silence has no share for a step.
-			if c.Unplaced && r.Steps[1:].Any() && (!c.Asks || e.Kind == api.Silence) {
+			if c.Unplaced && (ever && r.Steps[1:].Any() || standing[1:].Any()) && (!c.Asks || e.Kind == api.Silence) {
 				continue
 			} else if c.Unplaced && e.Kind == api.Silence {
 				c.Step = 0

@@ -112,4 +112,9 @@ func (s Steps) Explains() bool {
 }
 
 // Without returns the steps with one cell closed.
-func (s Steps) Without(place int) Steps { return s[:place] + Steps(rune(closed)) + s[place+1:] }
+func (s Steps) Without(place int) Steps {
+	if s.letter(place) == closed {
+		return s
+	}
+	return s[:place] + Steps(rune(closed)) + s[place+1:]
+}

@@ -90,11 +90,16 @@ func (r *Rule) crowded(scale Scale, t *Tally) cell.Steps {
 	}
 	opens, most := cell.None(scale.cells), slices.Max(beyond)
 	for place, n := range beyond {
-		if n > 0 && (lesserPart*n >= most || int(n) >= r.Count) {
+		if r.crowdsCell(n, most) {
 			opens = opens.With(place, 0)
 		}
 	}
 	return opens
+}
+
+// crowdsCell reports whether so many readings beyond the limit open a cell, given the most that any has.
+func (r *Rule) crowdsCell(n, most int32) bool {
+	return n > 0 && (lesserPart*n >= most || int(n) >= r.Count)
 }
 
 // centres returns, for each length that meets the rule, the cell that has most of its readings beyond the limit.
@@ -135,6 +140,26 @@ func (r *Rule) centres(scale Scale, t *Tally, beside Beside) cell.Steps {
 		opens = opens.With(cell.Whole, 0)
 	}
 	return opens
+}
+
+// AtBorder returns the cell that is next to a border: the west one for a side of -1, the east one for +1.
+func (s Scale) AtBorder(side int) int { return s.placeOf(depthOf(0, side)) }
+
+// StepAcross returns the step that the cell at a border has, with the readings that adjoin it on the other side.
+func (r *Rule) StepAcross(scale Scale, own, beside []Reading, side int) cell.Step {
+	var worst cell.Worst
+	add := func(h *Reading) { worst.Add(h.Sensor, r.sizeOf(certain(h, r.Below != nil))) }
+	for i := range own {
+		if h := &own[i]; h.Placed && scale.placeOf(int(h.X)) == scale.AtBorder(side) {
+			add(h)
+		}
+	}
+	for i := range beside {
+		if h := &beside[i]; r.adjoins(h, -side) {
+			add(h)
+		}
+	}
+	return worst.Step(scale.limit)
 }
 
 // StepsOf returns some open cells, each at least at the step that a window shows, whether or not that meets the rule. A rise has no steps.

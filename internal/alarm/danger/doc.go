@@ -15,7 +15,7 @@
 // # Borders and added subregions
 //
 // A length across a border counts for the side that has most of its readings beyond the limit. If that side's rules
-// might pass it over, it counts for the other side too. Readings just across then count towards the peak.
+// might pass it over, it counts for the other side too. Readings just across then count towards the peak, and towards the step of the cell at the border.
 //
 // Added subregions get the rules whose pattern takes them in. A scenario's list that runs to the levee's end in
 // equal steps, such as 0,2,4 of six, is such a pattern.
@@ -30,6 +30,8 @@
 //     For a rule with within, that includes the other side of a near border;
 //   - the subregion is available, at least a third of its usual readings arrive, and some come from the alarm's own
 //     place.
+//
+// A cell closes by itself on the same terms, so that a rule which stands elsewhere in its subregion does not hold it open.
 //
 // # Rules that displace each other
 //

@@ -21,6 +21,23 @@ type Spell struct {
 	Worst []Reading
 	// Cells are those in which it was met, each at its highest step.
 	Cells cell.Steps
+	// Stages says when that was, oldest first.
+	Stages []Stage
+}
+
+// Stage is some windows of a spell, one after another, that open the same cells.
+type Stage struct {
+	// Last is the end of the last of them.
+	Last  roster.Time
+	Cells cell.Steps
+}
+
+// add takes the next window that meets the rule.
+func (s *Spell) add(end roster.Time, cells cell.Steps) {
+	if n := len(s.Stages); n > 0 && s.Stages[n-1].Cells == cells {
+		s.Stages = s.Stages[:n-1]
+	}
+	s.Last, s.Cells, s.Stages = end, s.Cells.Join(cells), append(s.Stages, Stage{end, cells})
 }
 
 // Past is some of one subregion's past windows.
@@ -87,7 +104,7 @@ func (r *Rule) Spells(past Past) (spells []Spell, unsure bool) {
 				spells, standing, most = append(spells, Spell{First: t}), true, 0
 			}
 			spell := &spells[len(spells)-1]
-			spell.Last, spell.Cells = t, spell.Cells.Join(r.Opens(past.Scale, &tally, past.Beside(t)))
+			spell.add(t, r.Opens(past.Scale, &tally, past.Beside(t)))
 			if beyond > most {
 				spell.Worst, most = window, beyond
 			}

@@ -112,9 +112,16 @@ func (r *Rule) CeasedBy(t *Tally, silent int) bool {
 		return r.judgeable(fit) && slope < *r.Rise/2 && float64(silent) <= riseBlindness*float64(len(t.readings))
 	}
 	return !r.anywhere(t, func(here, unplaced count) bool {
-		unknown := unplaced.maybe + int32(silent)
-		return r.enough(2*here.beyond, here.heard) || r.enough(here.maybe+unknown, here.heard+unknown)
+		return r.halfMet(here) || r.mayMeet(here, unplaced.maybe+int32(silent))
 	})
+}
+
+// halfMet reports whether the readings that are known reach half of the threshold.
+func (r *Rule) halfMet(here count) bool { return r.enough(2*here.beyond, here.heard) }
+
+// mayMeet reports whether some readings would meet the rule with so many more, if all that are unknown were beyond the limit.
+func (r *Rule) mayMeet(here count, unknown int32) bool {
+	return r.enough(here.maybe+unknown, here.heard+unknown)
 }
 
 // judgeable reports whether there are enough readings, over about half the window or more.

@@ -50,8 +50,7 @@ func (j *dangerJudge) judgePresent(p present) {
 		clear(j.briefOf(s).calmSince)
 	}
 	for _, r := range gravestFirst(inForce) {
-		every := max(1, min(int(r.Step()/watched.Heartbeat), int(danger.Usual(j.plan, s, r.Measures, r.Window()))/readEachBeat))
-		if every == 1 {
+		if every := j.beatsApart(s, r); every == 1 {
 			j.judge(j.where(l, r), r)
 		} else if long := l; j.longWindowDue(l, r, p.turns, every) {
 			long.due = true
@@ -66,6 +65,12 @@ func (j *dangerJudge) judgePresent(p present) {
 			j.follow(l, st, j.metNow(l, st.rule), !j.rules.current().Fits(s, st.rule.Threshold))
 		}
 	}
+	j.closeCalmCells(l, p.turns)
+}
+
+// beatsApart returns how many heartbeats apart a rule's whole window is read.
+func (j *dangerJudge) beatsApart(s int, r *danger.Rule) int {
+	return max(1, min(int(r.Step()/watched.Heartbeat), int(danger.Usual(j.plan, s, r.Measures, r.Window()))/readEachBeat))
 }
 
 // where moves a look to the other time that may be the present, if the rule is met only there, or its danger can end there.
@@ -128,12 +133,45 @@ func (j *dangerJudge) findingOf(s int, r *danger.Rule, cells cell.Steps) alarm.F
 
 // followSteps records those of a standing rule's open cells that have risen, whether or not it is met. That rests on readings that are known, so it needs no clear view.
 func (j *dangerJudge) followSteps(l evaluation, st stand) (risen bool) {
-	r, open := st.rule, st.open.OpenCells(st.rule.Class(), levelOf(st.rule))
-	steps := r.StepsOf(j.scaleOf(l, r), l.seen.Tally(l.subregion, r, l.present), open)
-	if risen = steps != open && st.open.WouldAsk(new(j.findingOf(l.subregion, r, steps))); risen {
-		j.record(l.subregion, st.open.Amendment(l.date, j.findingOf(l.subregion, r, steps), &alarm.Measure{Peak: j.peak(l, r)}))
+	r := st.rule
+	steps := r.StepsOf(j.scaleOf(l, r), l.seen.Tally(l.subregion, r, l.present), st.cellsAt(l.present))
+	return j.recordSteps(l, st, j.stepsAcross(l, r, steps))
+}
+
+// recordSteps records those of some cells that pass the ones which stand. It names no others, since a replica may just have closed them.
+func (j *dangerJudge) recordSteps(l evaluation, st stand, steps cell.Steps) (risen bool) {
+	f := j.findingOf(l.subregion, st.rule, steps.Beyond(st.cellsAt(l.present)))
+	if risen = f.Cells.Any() && st.open.WouldAsk(&f); risen {
+		j.record(l.subregion, st.open.Amendment(l.date, f, &alarm.Measure{Peak: j.peak(l, st.rule)}))
 	}
 	return risen
+}
+
+// stepsAcross raises the open cells at the borders by the readings just across, where a length
+// across the border meets the rule. It leaves those readings to their own cell if that is open.
+func (j *dangerJudge) stepsAcross(l evaluation, r *danger.Rule, open cell.Steps) cell.Steps {
+	if r.Within == 0 {
+		return open
+	}
+	s, scale, window := l.subregion, j.scaleOf(l, r), alarm.Span{From: l.present.Add(-r.Window()), To: l.present}
+	for _, side := range []int{-1, +1} {
+		if _, isOpen := open.At(scale.AtBorder(side)); !isOpen || !j.plan.Joined(s, s+side) || j.hasOpenCell(s+side, r, scale.AtBorder(-side)) {
+			continue
+		}
+		if r.Across(l.seen.Tally(s, r, l.present), l.seen.Beside(s, r, l.present), side) {
+			step := r.StepAcross(scale, l.seen.uncounted(0, r.Measures, window), l.seen.uncounted(side, r.Measures, window), side)
+			open = open.With(scale.AtBorder(side), step)
+		}
+	}
+	return open
+}
+
+// hasOpenCell reports whether one is known to be open, at a rule's class and level.
+func (j *dangerJudge) hasOpenCell(s int, r *danger.Rule, place int) (open bool) {
+	if j.owned.Contains(s) && j.openDanger(s) != nil {
+		_, open = j.openDanger(s).OpenCells(r.Class(), levelOf(r)).At(place)
+	}
+	return open
 }
 
 // follow renews or ends a rule that stands, and may have been taken away.
@@ -157,7 +195,7 @@ func (j *dangerJudge) follow(l evaluation, st stand, met, takenAway bool) {
 	if hold, news := j.holdOf(l, st, silent); (met || l.clear) && (news || placed || j.renewalDue(l, r, open)) && j.peak(l, r) != nil {
 		ev := j.raising(l, r, met, open.OpenCells(r.Class(), levelOf(r)))
 		ev.Reason += silenceText(silent, met, hold)
-		if ev.Measure.Hold, ev.Sequel = hold, takenAway; takenAway {
+		if ev.Measure.Hold, ev.Renewal, ev.Sequel = hold, true, takenAway; takenAway {
 			ev.Reason += " Its rule has been taken away, so the alarm stands until that has ceased or an operator clears it."
 		}
 		j.record(l.subregion, ev)

@@ -61,6 +61,8 @@ type brief struct {
 	// The rest is the judge's own, and outlasts a briefing.
 	// calmSince is when each standing cause began to look ceased, since it was last raised.
 	calmSince map[string]calm
+	// calmCells has the open cells that look calm.
+	calmCells map[dangerRow]calmCells
 	// margins are those of the rules with long windows.
 	margins []margin
 	// turnSought is when hasTurned last worked out a rate, and the mean reading then.

@@ -230,7 +230,7 @@ func (o *dangerMonitor) file(s int) (filed bool) {
 	}
 	state.overtaken = 0
 	for _, ev := range findings {
-		if overtaken && ev.Step == alarm.End {
+		if overtaken && (ev.Step == alarm.End || ev.Calm != "") {
 			continue // an end can wait
 		}
 		if ev.Kind == alarm.LateDanger && ev.Step == alarm.Raise {

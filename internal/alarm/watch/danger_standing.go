@@ -7,7 +7,9 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/cell"
 	"example.com/levee/internal/alarm/danger"
+	"example.com/levee/internal/proto/roster"
 )
 
 // A rule that stands is known by its contents, which its Raise has. So no edit of the rules can close, lower or raise an alarm.
@@ -17,6 +19,11 @@ type stand struct {
 	rule *danger.Rule
 	open *alarm.Episode
 	last *alarm.Event
+}
+
+// cellsAt returns the open cells of the rule's row that a window with some end can bear on.
+func (st stand) cellsAt(end roster.Time) cell.Steps {
+	return st.open.CellsOpenSince(st.rule.Class(), levelOf(st.rule), end)
 }
 
 // causeOf puts a rule's contents into words. Its description rounds the share, and leaves out a rise's count.

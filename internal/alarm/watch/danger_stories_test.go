@@ -118,7 +118,7 @@ func TestEveryPlaceThatMeetsARuleHasAskedInRandomStories(t *testing.T) {
 					spells, _ := rule.Spells(afresh.seen.Past(2, rule, rule.ScaleOf(r.Plan, e.In(2)), alarm.Span{From: from, To: to}))
 					for _, spell := range spells {
 						during := alarm.Span{From: spell.First, To: spell.Last}
-						if !j.stood(2, rule, during).HasShown(new(j.findingOf(2, rule, spell.Cells))) {
+						if j.unshown(j.stood(2, rule, during), 2, rule, &spell).Any() {
 							t.Errorf("of %+v, the cells %q of rule %v in periods %d to %d have not asked", waters, spell.Cells, rule.Threshold, r.Plan.PeriodAt(spell.First), r.Plan.PeriodAt(spell.Last))
 						}
 					}

@@ -5,6 +5,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/cell"
 	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/proto/roster"
 )
@@ -42,7 +43,7 @@ func (j *dangerJudge) tryAll(k *look, tallies *danger.Tallies) *outcome {
 		for i := range spells {
 			waits = !j.tell(l, t.rule, &spells[i], k.waits(&t)) || waits
 		}
-		j.followUnmet(l, t, spells)
+		j.followPastSteps(l, t, spells)
 		if waits || thin {
 			found.putOff, found.idle = true, found.idle && !waits && j.addsNothing(l, t)
 		}
@@ -65,17 +66,19 @@ func (t *trial) spells(l evaluation) (spells []danger.Spell, thin bool) {
 	return slices.DeleteFunc(spells, func(s danger.Spell) bool { return s.Last <= t.ends.From }), thin
 }
 
-// followUnmet records the steps that a standing rule's cells reached in those of a trial's windows that do not meet it.
-func (j *dangerJudge) followUnmet(l evaluation, t trial, spells []danger.Spell) {
+// followPastSteps records the steps that a standing rule's cells reached in a trial's windows, and that its spells
+// do not have. Those are of the windows that do not meet it, and of the readings across a border.
+func (j *dangerJudge) followPastSteps(l evaluation, t trial, spells []danger.Spell) {
 	for l.present = t.ends.To; l.present > t.ends.From; l.present = l.present.Add(-min(j.plan.Period, t.rule.Window())) {
-		if slices.ContainsFunc(spells, func(s danger.Spell) bool { return s.First <= l.present && l.present <= s.Last }) {
-			continue
-		}
 		st := j.standsAs(l.subregion, t.rule)
 		if st == nil || l.present < st.open.Opened {
 			return
 		}
-		j.followSteps(l, *st)
+		if slices.ContainsFunc(spells, func(s danger.Spell) bool { return s.First <= l.present && l.present <= s.Last }) {
+			j.recordSteps(l, *st, j.stepsAcross(l, t.rule, st.cellsAt(l.present)))
+		} else {
+			j.followSteps(l, *st)
+		}
 	}
 }
 
@@ -94,16 +97,16 @@ func (j *dangerJudge) tell(l evaluation, r *danger.Rule, spell *danger.Spell, wa
 	}
 	m := &alarm.Measure{Rule: new(r.Threshold), Peak: j.peakOfSpell(l, r, spell)}
 	told := j.stood(s, r, during)
-	switch open := j.openDanger(s); {
+	switch open, news := j.openDanger(s), j.unshown(told, s, r, spell); {
 	case told == nil:
-	case told.HasShown(&f):
+	case !news.Any():
 		if m.Peak.Beats(told.Peak()) {
 			j.record(s, told[0].Amendment(l.date, alarm.Finding{}, m))
 		}
 		return true
-	case open != nil && open.OpenCells(f.Class, f.Level).Any() && slices.ContainsFunc(told, func(e alarm.Episode) bool { return e.Is(open) }):
+	case open != nil && open.OpenCells(f.Class, f.Level) != "" && slices.ContainsFunc(told, func(e alarm.Episode) bool { return e.Is(open) }):
 		// The danger has stood ever since, so these cells are a part of it.
-		j.record(s, open.Amendment(l.date, f, m))
+		j.record(s, open.Amendment(l.date, j.findingOf(s, r, news), m))
 		return true
 	}
 	if waits {
@@ -121,6 +124,14 @@ func (j *dangerJudge) tell(l evaluation, r *danger.Rule, spell *danger.Spell, wa
 	return true
 }
 
+// unshown returns the cells of a spell that some episodes have not shown, each for its own time.
+func (j *dangerJudge) unshown(told alarm.Incident, s int, r *danger.Rule, spell *danger.Spell) (news cell.Steps) {
+	for _, stage := range spell.Stages {
+		news = news.Join(told.Unshown(new(j.findingOf(s, r, stage.Cells)), stage.Last))
+	}
+	return news
+}
+
 func (j *dangerJudge) peakOfSpell(l evaluation, r *danger.Rule, spell *danger.Spell) *api.Peak {
 	return l.seen.peak(r, alarm.Span{From: spell.First.Add(-r.Window()), To: spell.Last})
 }
@@ -136,6 +147,6 @@ func (j *dangerJudge) addsNothing(l evaluation, t trial) bool {
 	spells, _ := t.spells(l)
 	return !slices.ContainsFunc(spells, func(spell danger.Spell) bool {
 		told := j.stood(l.subregion, t.rule, alarm.Span{From: spell.First, To: spell.Last})
-		return told == nil || !told.HasShown(new(j.findingOf(l.subregion, t.rule, spell.Cells))) || j.peakOfSpell(l, t.rule, &spell).Beats(told.Peak())
+		return told == nil || j.unshown(told, l.subregion, t.rule, &spell).Any() || j.peakOfSpell(l, t.rule, &spell).Beats(told.Peak())
 	})
 }

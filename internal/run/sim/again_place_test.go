@@ -16,6 +16,7 @@ func TestADangerAsksAgainBesideOneThatGoesOn(t *testing.T) {
 	t.Parallel()
 	const rules = "danger: [{name: boil, above: 80, share: 0.25, count: 9, within: 50}, {name: flood, above: 80, share: 0.3, count: 20}]\n"
 	const lasting, flood = "{km: 0.58, width: 20, lift: 80, at: 1m}", "floods: [{subregions: 1, at: 13m, for: 2m, share: 0.6}]"
+	const twoFloods = "floods: [{subregions: 1, at: 1m, for: 2m, share: 0.6}, {subregions: 1, at: 13m, for: 2m, share: 0.6}]"
 	const unseen = "faults: [{what: cut, who: control 0, at: 12m40s, for: 6m}, {what: cut, who: control 1, at: 12m40s, for: 6m}]"
 	const rising = "danger: [{above: 200, count: 5, within: 50}, {rise: 20}]\n" +
 		"values: {boils: [{km: 0.58, width: 20, lift: 200, at: 1m}], floods: [{subregions: 1, at: 13m, for: 2m, share: 0.9}]}\n"
@@ -23,8 +24,12 @@ func TestADangerAsksAgainBesideOneThatGoesOn(t *testing.T) {
 		settings string
 		by       time.Duration
 	}{
-		"a flood while a boil goes on":    {"values: {boils: [" + lasting + "], " + flood + "}", 15 * time.Minute},
-		"such a flood that is found late": {"values: {boils: [" + lasting + "], " + flood + "}\n" + unseen, 21 * time.Minute},
+		"a flood while a boil goes on":        {"values: {boils: [" + lasting + "], " + flood + "}", 15 * time.Minute},
+		"such a flood that is found late":     {"values: {boils: [" + lasting + "], " + flood + "}\n" + unseen, 21 * time.Minute},
+		"a second flood while a boil goes on": {"values: {boils: [" + lasting + "], " + twoFloods + "}", 15 * time.Minute},
+		"a second flood that is found late":   {"values: {boils: [" + lasting + "], " + twoFloods + "}\n" + unseen, 21 * time.Minute},
+		"a boil that returns beside one that goes on": {
+			"values: {boils: [" + lasting + ", {km: 0.38, width: 20, lift: 70, at: 2m, for: 4m}, {km: 0.38, width: 20, lift: 70, at: 13m}]}", 16 * time.Minute},
 		"a boil where a flood has been": {
 			"values: {boils: [" + lasting + ", {km: 0.38, width: 20, lift: 70, at: 13m}], floods: [{subregions: 1, at: 1m, for: 2m, share: 0.6}]}", 16 * time.Minute},
 		"a boil between two others": {
@@ -50,34 +55,20 @@ func TestADangerAsksAgainBesideOneThatGoesOn(t *testing.T) {
 	}
 }
 
-// A subregion's cells close together. So a lasting boil holds those of a danger that is over, and so does a calm that is read only afterwards.
-func TestKnownIssueADangerThatReturnsToCellsThatWereHeldOpenAsksNobody(t *testing.T) {
+// Only the present closes a cell, so a calm that is read afterwards closes none.
+func TestKnownIssueASecondFloodInOneCutOfEveryReplicaAsksNobody(t *testing.T) {
 	t.Parallel()
-	const rules = "danger: [{name: boil, above: 80, share: 0.25, count: 9, within: 50}, {name: flood, above: 80, share: 0.3, count: 20}]\n"
-	const lasting = "{km: 0.58, width: 20, lift: 80, at: 1m}"
-	const twoFloods = "floods: [{subregions: 1, at: 1m, for: 2m, share: 0.6}, {subregions: 1, at: 13m, for: 2m, share: 0.6}]"
-	for name, tc := range map[string]struct {
-		settings string
-		by       time.Duration
-	}{
-		"a second flood while a boil goes on": {"values: {boils: [" + lasting + "], " + twoFloods + "}", 15 * time.Minute},
-		"a boil that returns beside one that goes on": {
-			"values: {boils: [" + lasting + ", {km: 0.38, width: 20, lift: 70, at: 2m, for: 4m}, {km: 0.38, width: 20, lift: 70, at: 13m}]}", 16 * time.Minute},
-		"a second flood in one cut from everything": {
-			"values: {" + twoFloods + "}\nfaults: [{what: cut, who: control 0, at: 3m, for: 14m}, {what: cut, who: control 1, at: 3m, for: 14m}]", 21 * time.Minute},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := calmLevee(t, rules+tc.settings)
-			for _, at := range []time.Duration{2*time.Minute + 45*time.Second, 8 * time.Minute} {
-				for _, a := range s.asking(at, api.Danger) {
-					s.ActOnAlarm(a.ID, api.VerbAck)
-				}
-			}
-			s.asksNothing(12*time.Minute+30*time.Second, api.Danger)
-			known.IssueIf(t, len(s.asking(tc.by, api.Danger)) == 0, "the danger has come back at 13 minutes, and nobody is asked")
-		})
+	s := calmLevee(t, `
+danger: [{name: boil, above: 80, share: 0.25, count: 9, within: 50}, {name: flood, above: 80, share: 0.3, count: 20}]
+values: {floods: [{subregions: 1, at: 1m, for: 2m, share: 0.6}, {subregions: 1, at: 13m, for: 2m, share: 0.6}]}
+faults: [{what: cut, who: control 0, at: 3m, for: 14m}, {what: cut, who: control 1, at: 3m, for: 14m}]`)
+	for _, at := range []time.Duration{2*time.Minute + 45*time.Second, 8 * time.Minute} {
+		for _, a := range s.asking(at, api.Danger) {
+			s.ActOnAlarm(a.ID, api.VerbAck)
+		}
 	}
+	s.asksNothing(12*time.Minute+30*time.Second, api.Danger)
+	known.IssueIf(t, len(s.asking(21*time.Minute, api.Danger)) == 0, "the danger has come back at 13 minutes, and nobody is asked")
 }
 
 // No node is near enough for a calm reading to get through, and none comes back.

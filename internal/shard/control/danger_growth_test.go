@@ -368,11 +368,9 @@ func asksAsItsSmallerSideGrows(t *testing.T, count int) int {
 }
 
 func TestABoilOnABorderAsksWhenItGrowsOnItsSmallerSide(t *testing.T) {
-	if asks := asksAsItsSmallerSideGrows(t, 9); asks != 1 {
-		t.Errorf("it asks %d times", asks)
+	for name, count := range map[string]int{"that side has an alarm": 9, "it has none": 13} {
+		if asks := asksAsItsSmallerSideGrows(t, count); asks != 1 {
+			t.Errorf("if %s, it asks %d times", name, asks)
+		}
 	}
-}
-
-func TestKnownIssueABoilGrowsUnaskedOnASideOfABorderThatHasNoAlarm(t *testing.T) {
-	known.IssueIf(t, asksAsItsSmallerSideGrows(t, 13) == 0, "three sensors in a boil have gone from 95 to 250 kPa, and nobody is asked again")
 }
