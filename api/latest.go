@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 )
 
 // LatestQuery asks where one kind's readings are highest now.
@@ -51,13 +50,10 @@ func (q LatestQuery) Values() url.Values {
 
 // ParseLatestQuery is the inverse of LatestQuery.Values.
 func ParseLatestQuery(v url.Values) (q LatestQuery, err error) {
+	if err := checkNames(v, "the latest values take", LatestParameters); err != nil {
+		return q, err
+	}
 	for _, name := range slices.Sorted(maps.Keys(v)) {
-		if !slices.Contains(LatestParameters, name) {
-			return q, fmt.Errorf("the latest values take no %s: use %s", name, strings.Join(LatestParameters, ", "))
-		}
-		if len(v[name]) != 1 {
-			return q, fmt.Errorf("%s is given %d times: give it once", name, len(v[name]))
-		}
 		if err := q.set(name, v.Get(name)); err != nil {
 			return q, fmt.Errorf("%s=%s: %w", name, v.Get(name), err)
 		}
@@ -72,9 +68,8 @@ func ParseLatestQuery(v url.Values) (q LatestQuery, err error) {
 func (q *LatestQuery) set(name, text string) (err error) {
 	switch name {
 	case "top":
-		if q.Top, err = strconv.Atoi(text); err != nil || q.Top < 1 {
-			return errors.New("use a whole number from 1, or leave it out for all")
-		}
+		q.Top, err = parseTop(text)
+		return err
 	case "by":
 		if q.ByPlace = text == "place"; !q.ByPlace && text != "sensor" {
 			return errors.New("use sensor or place")

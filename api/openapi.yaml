@@ -133,22 +133,27 @@ paths:
         - {$ref: "#/components/parameters/last"}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
-        - {name: step, in: query, description: "Rounded up to whole reporting periods. By default, a round step that gives at most 360.", example: 1m, schema: {type: string}}
+        - name: step
+          in: query
+          description: >-
+            A duration, which is rounded up to whole reporting periods and counts from the network's start, unless a `zone` is given. Or weeks,
+            months or years, as in `1w`, `3mo` and `1y`, which follow the calendar. By default, a round step that gives at most 360.
+          example: 1m
+          schema: {type: string}
+        - name: zone
+          in: query
+          description: >-
+            Steps end exactly at the hours and midnights of this zone, so a day may have 23 or 25 hours. It is a name, `UTC` or an offset such
+            as `-05:00`. The step must then be whole minutes that divide a day, or whole days, weeks or months. A subregion may have 100,000.
+          example: Europe/Amsterdam
+          schema: {type: string}
+        - {name: format, in: query, description: "CSV and Arrow are one table, with a row for each subregion and step, and a label in each.", schema: {type: string, enum: [json, csv, arrow], default: json}}
         - {name: above, in: query, description: "Count readings above this as `over`, instead of those beyond the alarm limits.", schema: {type: number}}
         - {name: below, in: query, description: Count readings below this as `over`., schema: {type: number}}
         - {$ref: "#/components/parameters/sensors"}
         - {$ref: "#/components/parameters/km"}
       responses:
-        "200":
-          description: The series.
-          headers:
-            Levee-Label: {$ref: "#/components/headers/Label"}
-            Levee-Watermark: {$ref: "#/components/headers/Watermark"}
-            Levee-Degraded: {$ref: "#/components/headers/Degraded"}
-            Levee-Doubts: {$ref: "#/components/headers/Doubts"}
-            Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
-            Levee-Load: {$ref: "#/components/headers/Load"}
-          content: {application/json: {schema: {$ref: "#/components/schemas/Series"}}}
+        "200": {$ref: "#/components/responses/Series"}
         "503": {$ref: "#/components/responses/StrandedSeries"}
         default: {$ref: "#/components/responses/Problem"}
     post:
@@ -156,17 +161,39 @@ paths:
       summary: The same as GET, with any of its parameters in a form
       requestBody: {$ref: "#/components/requestBodies/Form"}
       responses:
-        "200":
-          description: The series.
-          headers:
-            Levee-Label: {$ref: "#/components/headers/Label"}
-            Levee-Watermark: {$ref: "#/components/headers/Watermark"}
-            Levee-Degraded: {$ref: "#/components/headers/Degraded"}
-            Levee-Doubts: {$ref: "#/components/headers/Doubts"}
-            Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
-            Levee-Load: {$ref: "#/components/headers/Load"}
-          content: {application/json: {schema: {$ref: "#/components/schemas/Series"}}}
+        "200": {$ref: "#/components/responses/Series"}
         "503": {$ref: "#/components/responses/StrandedSeries"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/peaks:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    get:
+      operationId: peaks
+      summary: Where a window was worst, by peak, time over the limit or rise
+      description: The label and the parts are those of `/v1/readings` for all values, up to the watermark.
+      parameters:
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/district"
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - {name: by, in: query, schema: {type: string, enum: [peak, over, rise], default: peak}}
+        - {name: top, in: query, description: Keep so many places. The default is all., schema: {type: integer, minimum: 1}}
+        - {name: above, in: query, description: "The limit for the time over, in place of the upper alarm limit.", schema: {type: number}}
+        - $ref: "#/components/parameters/sensors"
+        - $ref: "#/components/parameters/km"
+        - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
+      responses:
+        "200": {$ref: "#/components/responses/Peaks"}
+        "503": {$ref: "#/components/responses/StrandedPeaks"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: peaksByForm
+      summary: The same as GET, with any of its parameters in a form
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses:
+        "200": {$ref: "#/components/responses/Peaks"}
+        "503": {$ref: "#/components/responses/StrandedPeaks"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/latest:
     parameters: [{$ref: "#/components/parameters/era"}]
@@ -858,6 +885,25 @@ components:
         Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
         Levee-Load: {$ref: "#/components/headers/Load"}
       content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Overview"}, {$ref: "#/components/schemas/BriefOverview"}]}}}
+    Series:
+      description: The series.
+      headers: &labelledHeaders
+        Levee-Label: {$ref: "#/components/headers/Label"}
+        Levee-Watermark: {$ref: "#/components/headers/Watermark"}
+        Levee-Degraded: {$ref: "#/components/headers/Degraded"}
+        Levee-Doubts: {$ref: "#/components/headers/Doubts"}
+        Levee-Round-Trip: {$ref: "#/components/headers/RoundTrip"}
+        Levee-Load: {$ref: "#/components/headers/Load"}
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Series"}}
+        text/csv: {schema: {type: string}}
+        application/vnd.apache.arrow.stream: {schema: {type: string, format: binary}}
+    Peaks:
+      description: The places.
+      headers: *labelledHeaders
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Peaks"}}
+        text/csv: {schema: {type: string}}
     Latest:
       description: The newest readings. The status is 409 if the label is not complete and `require=complete` was given.
       headers:
@@ -916,6 +962,15 @@ components:
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
         application/json: {schema: {$ref: "#/components/schemas/Series"}}
+        text/csv: {schema: {type: string}}
+        application/vnd.apache.arrow.stream: {schema: {type: string, format: binary}}
+    StrandedPeaks:
+      description: *stranded
+      headers: *strandedHeaders
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+        application/json: {schema: {$ref: "#/components/schemas/Peaks"}}
+        text/csv: {schema: {type: string}}
     StrandedProof:
       description: *stranded
       headers: *strandedHeaders
@@ -1757,7 +1812,9 @@ components:
         from: {$ref: "#/components/schemas/Time"}
         to: {$ref: "#/components/schemas/Time"}
         started: {$ref: "#/components/schemas/Time"}
-        step_seconds: {type: number}
+        step_seconds: {type: number, description: "In a zone, only a step's usual length."}
+        step: {type: string, description: Present if the steps follow the calendar., example: 1mo}
+        zone: {type: string}
         query: {$ref: "#/components/schemas/Question"}
         network: {type: string}
         subregions: {type: array, items: {$ref: "#/components/schemas/Trend"}}
@@ -1788,6 +1845,85 @@ components:
         missing: {type: integer, description: Slots that have no reading.}
         over_by_band: {type: integer, description: Missing readings whose band is beyond the limit.}
         rate: {allOf: [{$ref: "#/components/schemas/Rate"}], description: "The rate at the step's end, from earlier steps too where it needs them. It is absent if there are too few readings."}
+    Review:
+      description: The head of a reply about a past window. It covers as much of that as lies between the network's start and the watermark.
+      type: object
+      required: [label, watermark, from, to, started, network, subregions]
+      properties:
+        label: {$ref: "#/components/schemas/Label"}
+        watermark: {$ref: "#/components/schemas/Time"}
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        started: {$ref: "#/components/schemas/Time"}
+        network: {type: string}
+        subregions: {type: array, items: {$ref: "#/components/schemas/Part"}}
+    Peaks:
+      allOf:
+        - $ref: "#/components/schemas/Review"
+        - type: object
+          required: [query, by, places, hiding]
+          properties:
+            query: {$ref: "#/components/schemas/Question"}
+            by: {type: string, enum: [peak, over, rise]}
+            places: {type: array, description: "The worst is first. Where a band proves a higher peak than any reading, that counts.", items: {$ref: "#/components/schemas/PeakPlace"}}
+            hiding: {type: array, description: "The subregions that `top` has left out, and whose gaps could hide a peak above that of a listed one.", items: {type: integer}}
+    PeakPlace:
+      description: How bad one subregion was, by the readings that have arrived.
+      allOf:
+        - $ref: "#/components/schemas/Part"
+        - type: object
+          required: [peak, over, rise, hidden]
+          properties:
+            stretches: {type: array, items: {type: string}}
+            peak: {$ref: "#/components/schemas/PeakReading"}
+            over: {$ref: "#/components/schemas/TimeOver"}
+            rise: {$ref: "#/components/schemas/Rise"}
+            hidden: {$ref: "#/components/schemas/Hidden"}
+            location: {$ref: "#/components/schemas/Location"}
+            protects: {$ref: "#/components/schemas/Protects"}
+            stretch_km: {$ref: "#/components/schemas/StretchKM"}
+    PeakReading:
+      description: The highest reading, and the first of equals. It is null if there is no reading.
+      type: object
+      nullable: true
+      required: [time, value, km, sensor]
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        value: {type: number}
+        km: {type: number}
+        sensor: {type: integer}
+    TimeOver:
+      description: >-
+        The cell, of about 100 m, that was over the limit for longest, or null if none was. A reporting period counts if a quarter or more
+        of the cell's readings in it were above the limit.
+      type: object
+      nullable: true
+      required: [seconds, km]
+      properties:
+        seconds: {type: number}
+        km: &length {type: object, required: [from, to], properties: {from: {type: number}, to: {type: number}}}
+    Rise:
+      description: The most that any cell gained from a `low` to a later `high`, or null if none rose. Each is the mean of five or more readings in about two minutes.
+      type: object
+      nullable: true
+      required: [amount, low, high, from, to, km]
+      properties:
+        amount: {type: number}
+        low: {type: number}
+        high: {type: number}
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        km: *length
+    Hidden:
+      description: What could be higher than a place's peak. It is null only if no reading of the window can be.
+      type: object
+      nullable: true
+      required: [banded, at_most, gaps]
+      properties:
+        banded: {type: integer, description: "Missing readings whose band reaches above the peak. The part's `silent` slots may all be higher too."}
+        above: {type: number, description: "Present if a band proves that some reading was above this, and so above the peak."}
+        at_most: {type: number, nullable: true, description: "The highest that the peak can have been. It is null if a slot is silent, a band has no upper edge, or the subregion is unavailable."}
+        gaps: {type: array, description: "The five highest of those bands, and then the five longest silences.", items: {$ref: "#/components/schemas/Gap"}}
     Settings:
       type: object
       required: [control, edition, retention, seal_after, remind, stretches, districts, webhook, subregions, spares, replicas, growth]

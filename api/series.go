@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 )
@@ -18,40 +16,42 @@ type SeriesQuery struct {
 	Query
 	// Step is rounded up to whole reporting periods. If it is 0, the server chooses.
 	Step time.Duration
+	// Zone, as ParseZone reads it, has the steps follow its clocks instead: they end exactly at its hours and midnights,
+	// and whole weeks on Mondays. Months, which needs a Zone, takes the place of Step.
+	Zone   string
+	Months int
 }
 
-// SeriesParameters are those that /v1/series takes.
-var SeriesParameters = []string{"kind", "subregions", "last", "from", "to", "step", "above", "below", "sensors", "km"}
+// SeriesParameters are those that /v1/series takes, beside format.
+var SeriesParameters = []string{"kind", "subregions", "last", "from", "to", "step", "zone", "above", "below", "sensors", "km"}
 
 // Values returns the query as URL parameters.
 func (q SeriesQuery) Values() url.Values {
 	v := q.Query.Values()
-	if q.Step != 0 {
-		v.Set("step", q.Step.String())
+	if step := q.StepText(); step != "" {
+		v.Set("step", step)
+	}
+	if q.Zone != "" {
+		v.Set("zone", q.Zone)
 	}
 	return v
 }
 
 // ParseSeriesQuery is the inverse of SeriesQuery.Values.
 func ParseSeriesQuery(v url.Values) (q SeriesQuery, err error) {
-	for _, name := range slices.Sorted(maps.Keys(v)) {
-		if !slices.Contains(SeriesParameters, name) {
-			return q, fmt.Errorf("a series takes no %s: use %v", name, SeriesParameters)
-		}
+	if err := checkNames(v, "a series takes", SeriesParameters); err != nil {
+		return q, err
 	}
 	if v.Has("above") && v.Has("below") {
 		return q, errors.New("a series has one limit: give above or below, not both")
 	}
-	if v.Has("step") {
-		q.Step, err = ParseLast(v.Get("step"))
-		if err != nil {
-			return q, fmt.Errorf("step=%s: %w", v.Get("step"), err)
+	if q.Zone = v.Get("zone"); v.Has("step") {
+		if err := q.setStep(v.Get("step")); err != nil {
+			return q, fmt.Errorf("step=%.200s: %w", v.Get("step"), err)
 		}
 	}
-	v = maps.Clone(v)
-	v.Del("step")
-	q.Query, err = ParseQuery(v)
-	return q, err
+	q.Query, err = ParseQuery(without(v, "step", "zone"))
+	return q, cmp.Or(err, q.checkCalendar())
 }
 
 // Series is the reply of /v1/series. Its steps cover From < time <= To, which is
@@ -64,6 +64,9 @@ type Series struct {
 	To          Time    `json:"to"`
 	Started     Time    `json:"started"`
 	StepSeconds float64 `json:"step_seconds"`
+	// Step, as in "1d" or "1mo", and Zone are set if the steps follow the calendar. StepSeconds is then only their usual length.
+	Step string `json:"step,omitempty"`
+	Zone string `json:"zone,omitempty"`
 	// Query has the limit in its Above and Below.
 	Query      Question `json:"query"`
 	Network    string   `json:"network"`

@@ -11,7 +11,7 @@ import (
 
 // Series returns each subregion's readings summed up step by step, with a label for each step.
 func (c *Client) Series(ctx context.Context, q api.SeriesQuery) (*api.Series, error) {
-	reply, err := c.do(ctx, c.balanced(q.Subregions), slowPatience, http.MethodGet, "/v1/series?"+q.Values().Encode(), nil)
+	reply, err := c.ExportSeries(ctx, q, "json")
 	if err != nil {
 		return nil, err
 	}

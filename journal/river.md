@@ -23,3 +23,8 @@ The offsets are drawn at posts 100 m apart, and mixed by a sine and a cosine, so
 Its default is 5 kPa and not the 12.92 of independent draws: with that, one place in a hundred would be over the limit for good, and alarm on a calm day.
 
 The river is off by default. A test holds a checksum of the values without it against that of the release before.
+
+## A wrong guess
+
+The river's times first counted from the same moment as the scenario's. But that moment is known only once a past has been made, since the making takes real time.
+So the past had a different river from the running sensors, and those gave two versions of its last readings: a calm network was `suspect` from its first second.

@@ -11,6 +11,11 @@
 //
 //	levee up calm --past 20m --set past.originals=20m --set values.pressure.mean=101.3 --dir wet &
 //	go run ./bench/duckdb -dir wet -duckdb /path/to/duckdb -flood
+//
+// With -export it compares peaks, and series by the calendar, with what DuckDB makes of an export of the same network:
+//
+//	levee export --dir old --last 30d --out month
+//	go run ./bench/duckdb -dir old -duckdb /path/to/duckdb -export month
 package main
 
 import (
@@ -27,10 +32,10 @@ import (
 )
 
 type options struct {
-	dir, duckdb, copy string
-	random, rounds    int
-	seed              uint64
-	flood             bool
+	dir, duckdb, copy, export string
+	random, rounds            int
+	seed                      uint64
+	flood                     bool
 }
 
 func main() {
@@ -42,6 +47,7 @@ func main() {
 	flag.IntVar(&o.rounds, "rounds", 3, "how many times to time each system, in turn, after one run that is not timed")
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(100_000), "of the random queries")
 	flag.BoolVar(&o.flood, "flood", false, "compare the CPU for large answers about ten minutes")
+	flag.StringVar(&o.export, "export", "", "compare peaks and series by the calendar, over the export in this `directory`")
 	flag.Parse()
 	log.SetFlags(log.Ltime)
 	if err := run(context.Background(), o); err != nil {
@@ -61,6 +67,9 @@ func run(ctx context.Context, o options) error {
 	l, err := openLevee(o.dir)
 	if err != nil {
 		return err
+	}
+	if o.export != "" {
+		return compareStorms(ctx, l, o)
 	}
 	if _, err := os.Stat(o.copy); err != nil {
 		if err := copyReadings(ctx, l, o); err != nil {

@@ -49,8 +49,10 @@ func printHead(w *bufio.Writer, kind string, a *api.Answer, readings int) *table
 	return nextSection(w, t, count(readings, "reading"), "TIME", "SUBREGION", "SENSOR", "VALUE", "KM")
 }
 
-func printLabel(w io.Writer, a *api.Answer) {
-	fmt.Fprintf(w, "label      %s: %s\n", plain(string(a.Label)), meanings[a.Label])
+func printLabel(w io.Writer, a *api.Answer) { printLabelAs(w, a, meanings[a.Label]) }
+
+func printLabelAs(w io.Writer, a *api.Answer, meaning string) {
+	fmt.Fprintf(w, "label      %s: %s\n", plain(string(a.Label)), meaning)
 	fmt.Fprintf(w, "watermark  %v\n", a.Watermark)
 	fmt.Fprintf(w, "window     %v < time <= %v\n", a.From, a.To)
 	if caveat := a.Caveat(); caveat != "" {
@@ -58,12 +60,18 @@ func printLabel(w io.Writer, a *api.Answer) {
 	}
 }
 
-// addGaps follows a table with the gaps and pending entries, and returns the last table.
-func addGaps(w *bufio.Writer, t *table, kind string, a *api.Answer) *table {
-	t = nextSection(w, t, count(len(a.Gaps), "gap"), "TIME", "SUBREGION", "SENSOR", "LAST KM", "BAND", "WITNESSES", "CAUSE", "REASON")
-	for _, g := range a.Gaps {
+// addGapsUnder follows a table with one of some gaps, and returns that.
+func addGapsUnder(w *bufio.Writer, t *table, title, kind string, gaps []api.Gap) *table {
+	t = nextSection(w, t, title, "TIME", "SUBREGION", "SENSOR", "LAST KM", "BAND", "WITNESSES", "CAUSE", "REASON")
+	for _, g := range gaps {
 		t.row(gapTime(g), g.Subregion, g.Sensor, kmText(g.KM), bandText(g.Band, kind), g.Witnesses, gapCause(g, kind), g.Reason)
 	}
+	return t
+}
+
+// addGaps follows a table with the gaps and pending entries, and returns the last table.
+func addGaps(w *bufio.Writer, t *table, kind string, a *api.Answer) *table {
+	t = addGapsUnder(w, t, count(len(a.Gaps), "gap"), kind, a.Gaps)
 	if len(a.Pending) > 0 {
 		t = nextSection(w, t, fmt.Sprint(len(a.Pending), " pending: witnessed after the watermark, not yet arrived"), "TIME", "SUBREGION", "SENSOR", "BAND", "LAST KM")
 	}

@@ -97,9 +97,5 @@ func (f *latestFlags) run(cmd *cobra.Command, _ []string, c *client.Client) (err
 	}
 	f.query.Coordinates = f.coordinates
 	reply, err := c.ExportLatest(cmd.Context(), f.query, f.format)
-	if err != nil {
-		return err
-	}
-	_, err = cmd.OutOrStdout().Write(reply.Body)
-	return cmp.Or(err, labelStatus(api.Label(reply.Header.Get(api.LabelHeader))))
+	return printLabelled(cmd, reply, err)
 }

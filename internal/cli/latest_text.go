@@ -57,18 +57,26 @@ func printCensus(w io.Writer, l *api.Latest) {
 	}
 	fmt.Fprintln(w)
 	var silent api.Subregions
-	labelled, reasons, gaps := map[api.Label]api.Subregions{}, map[api.Label]string{}, 0
+	gaps := 0
 	for _, p := range l.Subregions {
 		if gaps += p.Gaps; p.Census.Silent > 0 {
 			silent = append(silent, p.Subregion)
 		}
-		labelled[p.Label], reasons[p.Label] = append(labelled[p.Label], p.Subregion), cmp.Or(reasons[p.Label], p.Reason)
 	}
 	if silent != nil {
 		fmt.Fprintf(w, "silent     %s of %s\n", count(c.Silent, "sensor"), silent.Named(nil))
 	}
 	if gaps > len(l.Gaps) {
 		fmt.Fprintf(w, "gaps       %d, which --gaps all lists\n", gaps)
+	}
+	printDoubtfulParts(w, l.Answer().Subregions)
+}
+
+// printDoubtfulParts gives one line to the parts that are suspect, and one to those that are unavailable.
+func printDoubtfulParts(w io.Writer, parts []api.Part) {
+	labelled, reasons := map[api.Label]api.Subregions{}, map[api.Label]string{}
+	for _, p := range parts {
+		labelled[p.Label], reasons[p.Label] = append(labelled[p.Label], p.Subregion), cmp.Or(reasons[p.Label], p.Reason)
 	}
 	for _, label := range []api.Label{api.Suspect, api.Unavailable} {
 		if where := labelled[label]; len(where) == 1 {

@@ -40,6 +40,7 @@ func rootCommand() *cobra.Command {
 		queryCommand,
 		latestCommand,
 		seriesCommand,
+		peaksCommand,
 		statusCommand,
 		alarmsCommand,
 		rulesCommand,

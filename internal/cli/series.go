@@ -2,9 +2,9 @@ package cli
 
 import (
 	"cmp"
-	"encoding/csv"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -19,8 +19,9 @@ type seriesFlags struct {
 	window     windowFlags
 	subregions placesValue
 	narrow     narrowFlags
-	step       string
-	csv        bool
+	step, zone string
+	format     string
+	json, csv  bool
 	query      api.SeriesQuery
 }
 
@@ -34,33 +35,42 @@ lowest, mean and highest, the rate of rise, the readings over the limit, and tha
 step's label. The limit is the network's alarm limit unless one is given. A rate
 that chance could explain is "steady", or "unclear" if a fast one could hide in it.
 
+Steps count from the network's start. With --zone they follow its clocks and calendar,
+and --from and --to are read in it.
+
 Exit status, by the worst label: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable; 1 error, 2 usage.`,
 		Example: `  levee series --subregions 'Pump house' --last 30m --step 1m
   levee series 'pressure > 100' --km 20.1-20.4 --last 6h
-  levee series moisture --subregions 40-41 --last 30d --step 1d --csv`,
+  levee series moisture --subregions 40-41 --last 30d --step 1d --zone Europe/Amsterdam --csv
+  levee series --from 2027-01-01 --step 1mo --format arrow > months.arrow`,
 		ValidArgsFunction: cobra.FixedCompletions([]string{"pressure", "moisture"}, cobra.ShellCompDirectiveNoFileComp),
 		Args:              func(_ *cobra.Command, args []string) error { return f.parse(args) },
 	}
 	f.window.add(cmd, "10m")
 	f.subregions.add(cmd, "where")
-	cmd.Flags().StringVar(&f.step, "step", "", "the `duration` of a step (default: a round one, 1m or more, that gives at most 360)")
+	cmd.Flags().StringVar(&f.step, "step", "", "the `duration` of a step, or 1w, 1mo or 1y (default: a round one, 1m or more, that gives at most 360)")
+	cmd.Flags().StringVar(&f.zone, "zone", "", "end the steps at the hours and midnights of this time `zone`, such as Europe/Amsterdam or UTC")
 	f.narrow.add(cmd)
-	cmd.Flags().BoolVar(&f.csv, "csv", false, "print CSV")
-	asJSON := addJSONFlag(cmd)
-	cmd.MarkFlagsMutuallyExclusive("json", "csv")
+	cmd.Flags().StringVar(&f.format, "format", "text", "text, json, csv or arrow")
+	cmd.Flags().BoolVar(&f.json, "json", false, "the same as --format json")
+	cmd.Flags().BoolVar(&f.csv, "csv", false, "the same as --format csv")
+	cmd.MarkFlagsMutuallyExclusive("format", "json", "csv")
+	completeFlag(cmd, "format", seriesFormats...)
 	cmd.RunE = withClient(clusterFlags(cmd), func(cmd *cobra.Command, _ []string, c *client.Client) (err error) {
 		f.query.Subregions, err = f.subregions.resolve(cmd.Context(), c)
 		if err != nil {
 			return err
 		}
+		if f.format == "csv" || f.format == "arrow" {
+			reply, err := c.ExportSeries(cmd.Context(), f.query, f.format)
+			return printLabelled(cmd, reply, err)
+		}
 		series, err := c.Series(cmd.Context(), f.query)
 		switch {
 		case err != nil:
 			return err
-		case *asJSON:
+		case f.format == "json":
 			err = printJSON(cmd, series)
-		case f.csv:
-			err = printSeriesCSV(cmd.OutOrStdout(), series)
 		default:
 			err = printSeries(cmd.OutOrStdout(), series)
 		}
@@ -69,12 +79,26 @@ Exit status, by the worst label: 0 complete, 3 gaps-explained, 4 suspect, 5 unav
 	return cmd
 }
 
+var seriesFormats = []string{"text", "json", "csv", "arrow"}
+
 func (f *seriesFlags) parse(args []string) error {
+	if f.json {
+		f.format = "json"
+	} else if f.csv {
+		f.format = "csv"
+	}
+	if !slices.Contains(seriesFormats, cmp.Or(f.format, "text")) {
+		return fmt.Errorf("--format %s: use text, json, csv or arrow", f.format)
+	}
+	if zone, err := api.ParseZone(f.zone); err == nil { // the query's parser refuses a bad one
+		f.window.from.in(zone)
+		f.window.to.in(zone)
+	}
 	q, err := api.ParseCondition(cmp.Or(strings.Join(args, " "), "pressure"))
 	if err != nil {
 		return err
 	}
-	params, err := f.narrow.with(map[string]string{"step": f.step})
+	params, err := f.narrow.with(map[string]string{"step": f.step, "zone": f.zone})
 	if err != nil {
 		return err
 	}
@@ -112,17 +136,16 @@ func placeOfWorst(s *api.Series, worst *api.Trend) string {
 	return fmt.Sprintf("At the end, the worst trend was in subregion %d. Its mean", worst.Subregion)
 }
 
-// rateFields are the CSV's last five.
-func rateFields(r *api.Rate) []string {
-	if r == nil {
-		return make([]string, 5)
-	}
-	return []string{string(r.Direction), figure(&r.PerMinute, -1, ""), figure(&r.Margin, -1, ""), r.From.String(), r.To.String()}
-}
-
 func printSeries(out io.Writer, s *api.Series) error {
-	fmt.Fprintf(out, "%s: %s in %s, in steps of %v up to %v\n", strings.ToUpper(string(s.Label)), s.Query.Kind, s.Query.Unit,
-		api.Duration(s.StepSeconds*float64(time.Second)), s.To)
+	length, timeText := api.Duration(s.StepSeconds*float64(time.Second)).String(), api.Time.String
+	if zone, err := api.ParseZone(s.Zone); err == nil {
+		length = cmp.Or(s.Step, length) + " in " + s.Zone
+		timeText = func(t api.Time) string { return t.UTC().In(zone).Format(time.RFC3339) }
+	}
+	fmt.Fprintf(out, "%s: %s in %s, in steps of %s up to %s\n", strings.ToUpper(string(s.Label)), s.Query.Kind, s.Query.Unit, plain(length), timeText(s.To))
+	if s.Zone == "" && s.StepSeconds >= day.Seconds() {
+		fmt.Fprintln(out, "Note that these steps count from the network's start. --zone ends them at midnight.")
+	}
 	if caveat := s.Caveat(); caveat != "" {
 		fmt.Fprintf(out, "Note that %s.\n", caveat)
 	}
@@ -147,25 +170,8 @@ func printSeries(out io.Writer, s *api.Series) error {
 			if step.OverByBand > 0 {
 				over += fmt.Sprintf(" +%d by band", step.OverByBand)
 			}
-			t.row(trend.Subregion, step.To, step.Count, figure(step.Lowest, 1, "-"), figure(step.Mean, 1, "-"), figure(step.Highest, 1, "-"), rise, over, step.Missing, step.Label)
+			t.row(trend.Subregion, timeText(step.To), step.Count, figure(step.Lowest, 1, "-"), figure(step.Mean, 1, "-"), figure(step.Highest, 1, "-"), rise, over, step.Missing, step.Label)
 		}
 	}
 	return t.flush()
-}
-
-func printSeriesCSV(out io.Writer, s *api.Series) error {
-	records := [][]string{{"subregion", "from", "to", "kind", "unit", "count", "lowest", "mean", "highest", "over", "over_by_band", "missing", "label", "reason", "retired",
-		"direction", "per_minute", "margin", "rate_from", "rate_to"}}
-	for _, trend := range s.Subregions {
-		for _, step := range trend.Steps {
-			if step.From+1 < trend.Started && trend.Started <= step.To {
-				step.From = trend.Started - 1 // a row has only its times to say what its label covers
-			}
-			records = append(records, append([]string{strconv.Itoa(trend.Subregion), step.From.String(), step.To.String(), s.Query.Kind, s.Query.Unit,
-				strconv.Itoa(step.Count), figure(step.Lowest, -1, ""), figure(step.Mean, -1, ""), figure(step.Highest, -1, ""),
-				strconv.Itoa(step.Over), strconv.Itoa(step.OverByBand), strconv.Itoa(step.Missing), string(step.Label), step.Reason, strconv.Itoa(trend.Retired)},
-				rateFields(step.Rate)...))
-		}
-	}
-	return csv.NewWriter(out).WriteAll(records)
 }

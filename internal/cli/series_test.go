@@ -2,12 +2,36 @@ package cli
 
 import (
 	"errors"
+	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/serve/export"
 )
+
+// printSeriesCSV prints what the command gets from a server.
+func printSeriesCSV(out io.Writer, s *api.Series) error {
+	text, err := export.AppendSeries(nil, "csv", s, nil)
+	return errors.Join(err, export.FlushTo(out)(text))
+}
+
+func TestAZoneIsAlsoThatOfTheWindowsEnds(t *testing.T) {
+	now := time.Date(2027, 3, 28, 22, 30, 0, 0, time.UTC) // which is already the 29th there
+	zone, _ := api.ParseZone("Europe/Amsterdam")
+	for text, want := range map[string]string{
+		"2027-03-28": "2027-03-27T23:00:00Z", "2027-03-28 12:00": "2027-03-28T10:00:00Z", "0:15": "2027-03-28T22:15:00Z", "1:00": "2027-03-28T00:00:00Z",
+		"2027-03-28 12:00 UTC": "2027-03-28T12:00:00Z", "2027-03-28T12:00:00Z": "2027-03-28T12:00:00Z", "2027-03-28T12:00-05:00": "2027-03-28T17:00:00Z",
+	} {
+		var from timeValue
+		err := from.Set(text)
+		from.in(zone)
+		if got, _ := windowEnds(from, timeValue{}, now); err != nil || got != want {
+			t.Errorf("%s is %s, want %s: %v", text, got, want, err)
+		}
+	}
+}
 
 func TestSeriesArguments(t *testing.T) {
 	f := seriesFlags{step: "5m", narrow: narrowFlags{km: []string{"1-2"}}}

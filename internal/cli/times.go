@@ -14,6 +14,17 @@ const day = 24 * time.Hour
 type timeValue struct {
 	text string
 	at   time.Time
+	// zone, if set, is the one that it is in, in place of UTC.
+	zone *time.Location
+	// hasOffset says that the text names its own.
+	hasOffset bool
+}
+
+// in has a time that names no offset be one of a zone.
+func (v *timeValue) in(zone *time.Location) {
+	if v.text != "" && !v.hasOffset {
+		v.zone = zone
+	}
 }
 
 func (v *timeValue) Type() string   { return "time" }
@@ -30,7 +41,7 @@ func (v *timeValue) Set(text string) error {
 		"15:04:05Z07:00", "15:04Z07:00", time.TimeOnly, "15:04",
 	} {
 		if at, err := time.Parse(layout, plain); err == nil {
-			*v = timeValue{text, at}
+			*v = timeValue{text: text, at: at, hasOffset: strings.HasSuffix(layout, "Z07:00") || strings.HasSuffix(strings.ToUpper(strings.TrimSpace(text)), "UTC")}
 			return nil
 		}
 	}
@@ -39,6 +50,11 @@ func (v *timeValue) Set(text string) error {
 
 // upTo returns the time. A time of day alone is the last such up to latest.
 func (v *timeValue) upTo(latest time.Time) time.Time {
+	if v.zone != nil {
+		_, offset := latest.In(v.zone).Zone()
+		wall := (&timeValue{at: v.at}).upTo(latest.UTC().Add(time.Duration(offset) * time.Second))
+		return time.Date(wall.Year(), wall.Month(), wall.Day(), wall.Hour(), wall.Minute(), wall.Second(), wall.Nanosecond(), v.zone)
+	}
 	if v.at.Year() != 0 {
 		return v.at
 	}

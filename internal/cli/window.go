@@ -36,11 +36,17 @@ func (f *windowFlags) params() url.Values {
 func (f *windowFlags) narrow(condition api.Query) url.Values {
 	params := condition.Values()
 	params.Del("from")
-	if *f == (windowFlags{}) {
-		params.Set("last", "10m")
-	}
-	maps.Copy(params, f.params())
+	window := *f
+	window.lastByDefault("10m")
+	maps.Copy(params, window.params())
 	return params
+}
+
+// lastByDefault sets --last, unless any of the three was given.
+func (f *windowFlags) lastByDefault(length string) {
+	if *f == (windowFlags{}) {
+		f.last = length
+	}
 }
 
 func (f *windowFlags) window() (api.Window, error) {

@@ -49,6 +49,7 @@ func (h *history) loadSealed(s int, sealed *track) (filled bool) {
 	}
 	if last := sealed.last(); last != nil {
 		h.noteSealed(h.intervalAt(s, last.Period))
+		h.notePeaksUnindexed(s, h.intervalAt(s, last.Period).Last)
 	}
 	return filled
 }

@@ -30,9 +30,10 @@
 //
 //   - Give steps of an hour or more, or find that no value matches: Nothing more.
 //   - Give shorter steps: Each period's totals.
+//   - Give its peak, time over and rise: A record of those, and for another limit than the network's, each cell's quartiles.
 //   - Count the readings in any range: A histogram.
 //   - List rows that are among the hour's highest or lowest 2.5%: Those rows.
-//   - List other rows, or give a series of some sensors or km: The segment, of which it decodes only the wanted
+//   - List other rows, give a series or peaks of some sensors or km, or end a step within a period: The segment, of which it decodes only the wanted
 //     sensors.
 //
 // # Where a silent sensor can have been

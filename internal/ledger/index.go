@@ -35,7 +35,10 @@ const (
 	unions
 	// tails have the rows at each end of the values: the high and then the low tail for each of tailShares.
 	tails
-	columns = tails + 2*column(len(tailShares))
+	// peakFigures has a peak.Record for the kind's upper alarm limit, and peakQuartiles what any other limit needs beside that.
+	peakFigures   = tails + 2*column(len(tailShares))
+	peakQuartiles = peakFigures + 1
+	columns       = peakQuartiles + 1
 )
 
 // source is the records of one kind in one subregion.

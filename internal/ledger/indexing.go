@@ -53,6 +53,9 @@ func indexOf(plan *roster.Plan, seg *segment.Segment, where summary) (changes []
 				add(tails+column(i), record)
 			}
 		}
+		figures, quartiles := x.peakRecords()
+		add(peakFigures, figures)
+		add(peakQuartiles, quartiles)
 		x.listNotes()
 		add(summaries, x.sum.pack())
 	}
@@ -126,7 +129,7 @@ func (s *summary) matchesIn(histogram varints, values roster.Range) (m Matches) 
 const tailRowSize = 7
 
 // tails packs the rows of each in order of time.
-func (x *indexer) tails() (records [columns - tails][]byte) {
+func (x *indexer) tails() (records [2 * len(tailShares)][]byte) {
 	var found []datedRow
 	for i, narrowest := 0, x.sum.middles[len(tailShares)-1]; i < len(x.readings); i++ {
 		if r := &x.readings[i]; !narrowest.Contains(r.Value) {

@@ -22,16 +22,20 @@ func Discard() (changes []disk.Change) {
 // unindexedKey holds a period up to which a subregion's sealed history may have no index.
 func unindexedKey(s int) []byte { return append(key(tableIndex, s), 0xff) }
 
+func unindexedUpTo(s int, last roster.Period) disk.Change {
+	return disk.Change{Key: unindexedKey(s), Value: binary.AppendUvarint(nil, uint64(last))}
+}
+
 // dropOldIndex deletes the summaries and totals that releases up to 0.4.0 kept.
 func (h *history) dropOldIndex(s int, last roster.Period) {
-	changes := []disk.Change{{Key: unindexedKey(s), Value: binary.AppendUvarint(nil, uint64(last))}}
+	changes := []disk.Change{unindexedUpTo(s, last)}
 	for _, table := range []byte("UVWX") {
 		changes = append(changes, disk.Change{Key: key(table, s), End: disk.End(key(table, s))})
 	}
 	h.disk.Write(changes...)
 }
 
-// IndexOldHistory indexes each subregion's newest interval that an earlier release has left without an index. It reports
+// IndexOldHistory indexes each subregion's newest interval that an earlier release has left without a whole index. It reports
 // whether there was any. A query would index what it needs, so this only saves it a wait. It may overlap any call but itself.
 func (l *Ledger) IndexOldHistory() (more bool) {
 	for s := range l.paged.All {
@@ -43,7 +47,7 @@ func (l *Ledger) IndexOldHistory() (more bool) {
 		l.reindexInterval(interval)
 		l.mu.RLock()
 		if interval.First > l.floor && l.subregion(s).Sealed.heardIn(run{l.floor, interval.First - 1}) {
-			progress = disk.Change{Key: progress.Key, Value: binary.AppendUvarint(nil, uint64(interval.First-1))}
+			progress = unindexedUpTo(s, interval.First-1)
 		}
 		l.mu.RUnlock()
 		l.disk.Write(progress)

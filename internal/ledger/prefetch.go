@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/levee/internal/ledger/peak"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 )
@@ -43,6 +44,8 @@ type fetched struct {
 	delivered int
 	matches   Matches
 	stretches []stretch
+	peaks     peak.Record
+	quartiles peak.Quartiles
 }
 
 // need is of nothing while its column is summaries. The record is there only during a sealedReader's read.

@@ -10,15 +10,14 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// fitPage adds a page's rows to the rates. Wanted is those of them that the query is for.
-func (tt *trendBuilder) fitPage(period roster.Period, all, wanted rows) {
+// fitOfPage returns what a page's rows add to the rates. Wanted is those of them that a step is for.
+func (tt *trendBuilder) fitOfPage(period roster.Period, all, wanted rows) rate.Fit {
 	t := &tt.tally
 	// A sealed period gives the same rate whether or not its page had to be read.
 	if len(wanted) == len(all) && t.ledger.onlySealed(t.part.Subregion, run{period, period}) && !t.filters() && !tt.wholePeriods().within(run{period, period}).empty() {
-		tt.addFit(period, fitTotals(t.ledger.plan, period, totalsOf(all, roster.AllValues)))
-		return
+		return fitTotals(t.ledger.plan, period, totalsOf(all, roster.AllValues))
 	}
-	tt.addFit(period, fitOf(wanted, t.ledger.plan.PeriodStart(period)))
+	return fitOf(wanted, t.ledger.plan.PeriodStart(period))
 }
 
 // fitOf returns that of some rows of the period that began at start.
@@ -52,11 +51,6 @@ func (tt *trendBuilder) addAbsence(id roster.SensorID, slots run) {
 	if slots.Last < all.Last {
 		tt.absences = append(tt.absences, rate.Edge{At: t.ledger.plan.PeriodStart(slots.Last + 1), Sensor: id, Starts: true})
 	}
-}
-
-func (tt *trendBuilder) addFit(period roster.Period, fit rate.Fit) {
-	tt.step(period).fit.Add(fit)
-	tt.latest.Add(fit)
 }
 
 // lastRate returns the rate at the end of the series. It reads the rows again, to compare like with like.

@@ -60,7 +60,7 @@ func (tt *trendBuilder) addSummed(e *blockExcerpt, periods run) {
 	whole := tt.wholePeriods()
 	for period := periods.First; period <= periods.Last; period++ {
 		i := period - e.first
-		if period < whole.First || period > whole.Last {
+		if _, isCut := tt.firstCutIn(run{period, period}); isCut || period < whole.First || period > whole.Last {
 			tt.addPage(period, e.pages[i])
 			continue
 		}
@@ -68,8 +68,7 @@ func (tt *trendBuilder) addSummed(e *blockExcerpt, periods run) {
 		if !settled {
 			counted = totalsOf(e.rows[i], tt.stepping.Normal)
 		}
-		tt.step(period).add(counted)
-		tt.addFit(period, e.sums[i].fit)
+		tt.addStretch(&stretch{tt.tally.ledger.plan.PeriodStart(period), counted, e.sums[i].fit})
 		if slices.Contains(e.noted, uint8(i)) {
 			tt.addNotes(period, e.pages[i], e.rows[i])
 		}

@@ -82,9 +82,16 @@ func TestHistoryThatWasSealedInColumnsGivesTheSameAnswers(t *testing.T) {
 	for p.sealing.IndexOldHistory() {
 		p.sealing.restart()
 	}
-	if got := fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, p.sealing.table('I')))); got != "ec05f8b0c948e51b" {
-		t.Errorf("the index is %s. If its records have changed, raise indexVersion", got)
+	checkIndex := func(want string) {
+		if got := fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, p.sealing.table('I')))); got != want {
+			t.Errorf("the index is %s. If its records have changed, raise indexVersion", got)
+		}
 	}
+	checkIndex("c6982b62918fd140")
+	for _, record := range peakRecordsOf(p.sealing.disk) {
+		p.sealing.disk.Write(disk.Delete(record.Key))
+	}
+	checkIndex("ec05f8b0c948e51b") // as release 0.6.0 wrote it
 	if len(p.sealing.table('U'))+len(p.sealing.table('X')) > 0 {
 		t.Error("the old index is left")
 	}

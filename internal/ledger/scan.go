@@ -16,6 +16,7 @@ type scratch struct {
 	found   []datedRow
 	records []byte
 	periods []periodSums
+	cuts    []cutPeriod
 }
 
 var scratches = sync.Pool{New: func() any { return &scratch{records: []byte{}} }}

@@ -9,30 +9,26 @@ import (
 	"example.com/levee/internal/proto/segment"
 )
 
-// stretch sums up sealed periods of one step, from the first on.
-type stretch struct {
-	first roster.Period
-	totals
-	fit rate.Fit
-}
-
 // periodSums is what a scan finds of one period.
 type periodSums struct {
 	totals
 	sums rate.Sums
 }
 
-// together reports whether the periods from first to last can be summed up as one. The latest rate needs its own apart.
-func (tt *trendBuilder) together(first, last roster.Period) bool {
-	return first/tt.stepping.Periods == last/tt.stepping.Periods && tt.tally.ledger.plan.PeriodStart(last+1) <= tt.latest.From()
+// together reports whether all from some time to the end of a period can be summed up as one. The latest rate needs its own apart.
+func (tt *trendBuilder) together(from roster.Time, last roster.Period) bool {
+	plan := tt.tally.ledger.plan
+	next := plan.PeriodStart(last + 1)
+	return next <= tt.latest.From() && tt.stepping.At(plan, from) == tt.stepping.At(plan, next.Add(-time.Millisecond))
 }
 
 func (tt *trendBuilder) choose(f *fetched) bool {
 	_, settled := tt.recount(f.totals)
 	fit := f.fit.Fit() // up to 0.5.0 it left out the periods in which few sensors stood in a flood
 	switch filters := tt.tally.filters(); {
-	case filters || fit.Count() != f.count || f.periods != run{f.First, f.Last} || !tt.together(f.First, f.Last):
-		f.counts.column, f.values.column, f.scan = periodTotals, tt.tally.presence(), filters || !settled
+	case filters || fit.Count() != f.count || f.periods != run{f.First, f.Last} || !tt.together(tt.tally.ledger.plan.PeriodStart(f.First), f.Last):
+		_, isCut := tt.firstCutIn(f.periods)
+		f.counts.column, f.values.column, f.scan = periodTotals, tt.tally.presence(), filters || !settled || isCut
 	case !settled:
 		f.values.column = histograms
 	}
@@ -48,21 +44,26 @@ func (tt *trendBuilder) recount(stored totals) (_ totals, settled bool) {
 }
 
 func (tt *trendBuilder) read(f *fetched, packed segment.Packed, s *scratch) (err error) {
+	plan := tt.tally.ledger.plan
 	if f.counts.column != periodTotals {
 		sum, settled := tt.recount(f.totals)
 		if !settled {
 			sum.over = sum.count - f.matchesIn(f.values.record, tt.stepping.Normal).Count
 		}
-		f.stretches = []stretch{{f.First, sum, f.fit.Fit()}}
+		f.stretches = []stretch{{plan.PeriodStart(f.First), sum, f.fit.Fit()}}
 		return nil
 	}
-	plan, filters, record := tt.tally.ledger.plan, tt.tally.filters(), varints(f.counts.record)
-	if f.scan {
+	filters, record := tt.tally.filters(), varints(f.counts.record)
+	if tt.findCuts(f, s); f.scan {
 		err = tt.scan(f, packed, s, filters)
 	}
 	for period := f.First; period <= f.periods.Last; period++ {
-		stored, one := record.totals(), stretch{first: period}
+		stored, one := record.totals(), stretch{at: plan.PeriodStart(period)}
 		if period < f.periods.First {
+			continue
+		}
+		if len(s.cuts) > 0 && s.cuts[period-f.First].at != 0 {
+			f.stretches = append(f.stretches, s.cuts[period-f.First].stretches(one.at)...)
 			continue
 		}
 		if one.totals, _ = tt.recount(stored); filters {
@@ -75,7 +76,7 @@ func (tt *trendBuilder) read(f *fetched, packed segment.Packed, s *scratch) (err
 		} else {
 			one.fit = s.periods[period-f.First].sums.Fit(plan.PeriodStart(period))
 		}
-		if n := len(f.stretches) - 1; n >= 0 && tt.together(f.stretches[n].first, period) {
+		if n := len(f.stretches) - 1; n >= 0 && tt.together(f.stretches[n].at, period) {
 			f.stretches[n].add(one.totals)
 			f.stretches[n].fit.Add(one.fit)
 		} else {
@@ -91,6 +92,9 @@ func (tt *trendBuilder) scan(f *fetched, packed segment.Packed, s *scratch, filt
 	s.periods = slices.Grow(s.periods[:0], n)[:n]
 	clear(s.periods)
 	return tt.tally.scan(f, packed, s, func(b *segment.Block, chosen []uint8) {
+		if len(s.cuts) > 0 {
+			tt.sumCuts(f, s, b, chosen)
+		}
 		sums, first, values, periods := s.periods, f.First, b.Values(), b.Periods()
 		if !filters {
 			for _, i := range chosen {
@@ -109,23 +113,29 @@ func (tt *trendBuilder) scan(f *fetched, packed segment.Packed, s *scratch, filt
 
 // readSealed is as a part's.
 func (tt *trendBuilder) readSealed(first roster.Period) (next roster.Period) {
+	return tt.takeSealed(first, func(f *fetched) (entries int) {
+		for i := range f.stretches {
+			tt.addStretch(&f.stretches[i])
+		}
+		return len(f.stretches)
+	})
+}
+
+// takeSealed adds the notes of the intervals that have been read ahead, from a period on. addRows does the rest of each, and says how much that was.
+func (tt *trendBuilder) takeSealed(first roster.Period, addRows func(*fetched) (entries int)) (next roster.Period) {
 	next = first
 	for intervals, entries := 0, 0; intervals < chunkIntervals && entries < chunkEntries; intervals++ {
 		f := tt.ahead.take(next)
 		if f == nil {
 			break
 		}
-		for i := range f.stretches {
-			s := &f.stretches[i]
-			tt.step(s.first).add(s.totals)
-			tt.addFit(s.first, s.fit)
-		}
+		entries += addRows(f) + len(f.notes)
 		for n := range f.notes.each(tt.tally.ledger.plan, f.First) {
 			if next <= n.period && n.period <= f.periods.Last {
-				tt.addPage(n.period, &page{Notes: []note{n.note}})
+				tt.addNotes(n.period, &page{Notes: []note{n.note}}, nil)
 			}
 		}
-		next, entries = f.periods.Last+1, entries+len(f.stretches)+len(f.notes)
+		next = f.periods.Last + 1
 	}
 	return next
 }

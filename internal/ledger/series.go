@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -32,6 +31,8 @@ type trendBuilder struct {
 	latest rate.Latest
 	// absences are of the slots that have no row.
 	absences rate.Absences
+	// worst, if set, is told of each of them.
+	worst *worstGaps
 }
 
 var stepRooms = sync.Pool{New: func() any { return new([]stepCounts) }}
@@ -39,11 +40,8 @@ var stepRooms = sync.Pool{New: func() any { return new([]stepCounts) }}
 // Trend returns the steps of subregion s, which the ledger must own. The query
 // must be for all values, and end by its watermark. Between is as in AppendLongPart.
 func (l *Ledger) Trend(q query.Query, st query.Stepping, s int, standing Standing, between func() error) (api.Trend, error) {
-	tt := trendBuilder{tally: partBuilder{ledger: l, Query: q, Standing: standing, part: api.Part{Subregion: s}}, stepping: st}
-	tt.ahead = prefetcher{ledger: l, part: &tt.tally, reader: &tt, source: source{s, q.Kind}}
-	tt.tally.shelving.summed = true
-	tt.latest = rate.Until(min(q.To, q.Watermark), l.plan.Period)
-	tt.first, _ = st.Span(l.plan, q.From, q.To)
+	var tt trendBuilder
+	tt.begin(l, q, st, s, standing, &tt)
 	room := stepRooms.Get().(*[]stepCounts)
 	tt.steps = append((*room)[:0], make([]stepCounts, st.Count(l.plan, q.From, q.To))...)
 	defer func() {
@@ -51,8 +49,7 @@ func (l *Ledger) Trend(q query.Query, st query.Stepping, s int, standing Standin
 			stepRooms.Put(room)
 		}
 	}()
-	periods := run{max(0, l.plan.PeriodAt(q.From.Add(time.Millisecond))), l.plan.PeriodAt(min(q.To, q.Watermark))}
-	for !periods.empty() {
+	for periods := tt.periods(); !periods.empty(); {
 		periods.First = tt.readChunk(periods)
 		if err := between(); err != nil {
 			return api.Trend{}, err
@@ -60,7 +57,7 @@ func (l *Ledger) Trend(q query.Query, st query.Stepping, s int, standing Standin
 	}
 	trend := tt.trend()
 	for _, some := range l.worseAlone(q, st.LabelAs, s, standing.Facts) {
-		steps, err := l.Trend(some, query.Stepping{Periods: st.LabelAs, Normal: st.Normal}, s, standing, between)
+		steps, err := l.Trend(some, *st.LabelAs, s, standing, between)
 		if err != nil {
 			return api.Trend{}, err
 		}
@@ -69,26 +66,34 @@ func (l *Ledger) Trend(q query.Query, st query.Stepping, s int, standing Standin
 	return trend, nil
 }
 
-// worseAlone returns the parts of a query in which a step of some length can have a worse label than the whole window: one may
+// begin sets out on a subregion, whose sealed intervals go to a reader. The caller then makes the steps.
+func (tt *trendBuilder) begin(l *Ledger, q query.Query, st query.Stepping, s int, standing Standing, reader sealedReader) {
+	tt.tally, tt.stepping = partBuilder{ledger: l, Query: q, Standing: standing, part: api.Part{Subregion: s}}, st
+	tt.ahead = prefetcher{ledger: l, part: &tt.tally, reader: reader, source: source{s, q.Kind}}
+	tt.tally.shelving.summed = true
+	tt.latest = rate.Until(min(q.To, q.Watermark), l.plan.Period)
+	tt.first, _ = st.Span(l.plan, q.From, q.To)
+}
+
+// periods returns those that have a share of the window.
+func (tt *trendBuilder) periods() run {
+	t := &tt.tally
+	return run{max(0, t.ledger.plan.PeriodAt(t.From.Add(time.Millisecond))), t.ledger.plan.PeriodAt(min(t.To, t.Watermark))}
+}
+
+// worseAlone returns the parts of a query in which one of some steps can have a worse label than the whole window: one may
 // end before its sensors had keys, or have no gap at a time of which a backup knows nothing. They are whole steps.
-func (l *Ledger) worseAlone(q query.Query, length roster.Period, s int, f availability.Facts) (parts []query.Query) {
-	before := func(step int) roster.Time {
-		return l.plan.PeriodStart(roster.Period(step) * length).Add(-time.Millisecond)
-	}
+func (l *Ledger) worseAlone(q query.Query, st *query.Stepping, s int, f availability.Facts) (parts []query.Query) {
 	for _, span := range append([]availability.Span{{Until: f.Keyless}}, f.Lost...) {
 		from, to := max(q.From, max(span.From, l.plan.StartOf(s)).Add(-time.Millisecond)), min(q.To, span.Until)
-		if length > 0 && from.Add(time.Millisecond) <= to {
-			first, last := query.Stepping{Periods: length}.Span(l.plan, from, to)
+		if st != nil && from.Add(time.Millisecond) <= to {
+			first, last := st.Span(l.plan, from, to)
 			part := q
-			part.From, part.To = max(q.From, before(first)), min(q.To, before(last+1))
+			part.From, part.To = max(q.From, st.End(l.plan, first-1)), min(q.To, st.End(l.plan, last))
 			parts = append(parts, part)
 		}
 	}
 	return parts
-}
-
-func (tt *trendBuilder) step(period roster.Period) *stepCounts {
-	return &tt.steps[int(period/tt.stepping.Periods)-tt.first]
 }
 
 // wholePeriods returns those that the window does not cut. The others take their pages.
@@ -141,41 +146,78 @@ func (tt *trendBuilder) addUnheard(periods run) {
 }
 
 func (tt *trendBuilder) addSilence(s silence) {
-	for length := tt.stepping.Periods; !s.empty() && tt.tally.Filter.Wants(s.sensor); {
-		next := min(s.Last+1, (s.First/length+1)*length)
-		tt.step(s.First).silent += int(next - s.First)
+	if s.empty() || !tt.tally.Filter.Wants(s.sensor) {
+		return
+	}
+	tt.worst.addSilence(s)
+	plan := tt.tally.ledger.plan
+	phase := plan.Phase(s.sensor)
+	for step := tt.stepping.At(plan, plan.PeriodStart(s.First).Add(phase)); !s.empty(); step++ {
+		next := min(s.Last, plan.PeriodAt(tt.stepping.End(plan, step).Add(-phase))) + 1
+		tt.steps[step-tt.first].silent += int(next - s.First)
 		s.First = next
 	}
 }
 
 func (tt *trendBuilder) addPage(period roster.Period, p *page) {
-	t, step := &tt.tally, tt.step(period)
+	t := &tt.tally
 	start, rs := t.ledger.plan.PeriodStart(period), narrow(&t.Filter, t.ledger.plan, t.part.Subregion, p.Rows[t.Kind])
-	if first, end := t.upTo(rs, start, t.From), t.upTo(rs, start, min(t.To, t.Watermark)); first < end {
-		step.add(totalsOf(rs[first:end], tt.stepping.Normal))
-		tt.fitPage(period, p.Rows[t.Kind], rs[first:end])
+	addRows := func(from, to roster.Time) {
+		if first, end := t.upTo(rs, start, from), t.upTo(rs, start, min(to, t.Watermark)); first < end {
+			wanted := rs[first:end]
+			tt.addStretch(&stretch{wanted[0].key().taken(start), totalsOf(wanted, tt.stepping.Normal), tt.fitOfPage(period, p.Rows[t.Kind], wanted)})
+		}
+	}
+	if cut, isCut := tt.firstCutIn(run{period, period}); isCut {
+		addRows(t.From, cut)
+		addRows(cut, t.To)
+	} else {
+		addRows(t.From, t.To)
 	}
 	tt.addNotes(period, p, rs)
 }
 
+// stretch sums up some rows of one step. at is a time in that step.
+type stretch struct {
+	at roster.Time
+	totals
+	fit rate.Fit
+}
+
+func (tt *trendBuilder) addStretch(s *stretch) {
+	step := tt.stepAt(s.at)
+	step.add(s.totals)
+	step.fit.Add(s.fit)
+	tt.latest.Add(s.fit)
+}
+
 // addNotes adds all of a page but its rows. Those that pass the filter are rs.
 func (tt *trendBuilder) addNotes(period roster.Period, p *page, rs rows) {
-	t, step, start := &tt.tally, tt.step(period), tt.tally.ledger.plan.PeriodStart(period)
+	t, start := &tt.tally, tt.tally.ledger.plan.PeriodStart(period)
 	for i := range p.Notes {
 		n := &p.Notes[i]
 		switch taken, covered := t.covers(start, n.Key); {
 		case !covered || !t.counts(n, taken) || taken > t.gapsUpTo():
 		case n.missing():
-			tt.addGap(step, n.Band)
+			tt.addGap(tt.stepAt(taken), n.Band)
+			tt.worst.addBanded(t, roster.Slot{Sensor: n.Key.sensor(), Period: period}, n.Band, func(g *api.Gap) {
+				g.Witnesses = len(n.Witnesses)
+				g.Cause, g.Reason = t.cause(n, taken)
+			})
 			tt.addAbsence(n.Key.sensor(), run{period, period})
 		default:
+			step := tt.stepAt(taken)
 			step.withheld++
 			if t.Filter.KM != nil && len(rs.at(n.Key)) == 0 { // it is no row, so only its gap shows it
 				tt.addBand(step, n.Band)
 			}
 		}
 	}
-	step.equivocator = cmp.Or(t.equivocatorIn(p, start), step.equivocator)
+	for i, id := range p.Conflicts {
+		if found := t.equivocatorIn(&page{Conflicts: p.Conflicts[i : i+1]}, start); found != nil {
+			tt.stepAt(slotKeyOf(t.ledger.plan, id).taken(start)).equivocator = found
+		}
+	}
 }
 
 func (tt *trendBuilder) addGap(step *stepCounts, band roster.Band) {
@@ -194,12 +236,13 @@ func (tt *trendBuilder) addCarried(from, to roster.Time) {
 	t := &tt.tally
 	t.carried = t.carried[:0]
 	t.eachCarriedNear(from, to, func(d *carriedEntry) {
-		step := tt.step(d.Period)
+		step := tt.stepAt(d.taken)
 		if d.disputed {
 			step.equivocator = new(d.Sensor)
 		}
 		if d.Subregion == t.part.Subregion {
 			tt.addGap(step, d.Band)
+			tt.worst.addBanded(t, d.Slot, d.Band, func(g *api.Gap) { g.Cause, g.Reason = api.Undetermined, reasonCarried })
 			t.carried = append(t.carried, d.Slot)
 		}
 	})
@@ -221,11 +264,17 @@ func (tt *trendBuilder) trend() api.Trend {
 			step.Lowest, step.Mean, step.Highest = &figures[i][0], &figures[i][1], &figures[i][2]
 		}
 		t.From, t.To = query.Instant(step.From), query.Instant(step.To)
-		t.gaps, t.withheld, t.part.Silent, t.equivocator = found.gaps, found.withheld, found.silent, found.equivocator
-		step.Label, step.Reason = t.label()
+		step.Label, step.Reason = tt.labelOf(&tt.steps[i])
 		if step.To >= trend.Started || i == len(tt.steps)-1 {
 			trend.Label = step.Label.Worse(trend.Label)
 		}
 	}
 	return trend
+}
+
+// labelOf returns that of a step, whose times the tally's window must have.
+func (tt *trendBuilder) labelOf(found *stepCounts) (api.Label, string) {
+	t := &tt.tally
+	t.gaps, t.withheld, t.part.Silent, t.equivocator = found.gaps, found.withheld, found.silent, found.equivocator
+	return t.label()
 }

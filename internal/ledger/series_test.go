@@ -2,8 +2,10 @@ package ledger_test
 
 import (
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"testing"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger"
@@ -18,13 +20,34 @@ import (
 
 func carryOn() error { return nil }
 
-// checkSeries holds each step against the answer to a query for all of its readings.
+// checkSeries holds a series against plain queries. So it does one whose steps are about as long but cut periods, and the window's peaks.
 func checkSeries(t *testing.T, l *ledger.Ledger, plan *roster.Plan, q query.Query, st query.Stepping, s int, standing ledger.Standing) {
 	t.Helper()
 	q.Values, q.To = roster.AllValues, min(q.To, q.Watermark)
 	if q.From >= q.To {
 		return
 	}
+	checkSteps(t, l, plan, q, st, s, standing)
+	checkPeak(t, l, plan, q, st.Normal.Max, s, standing)
+	st.Ends = unevenEnds(plan, q, st.Periods)
+	checkSteps(t, l, plan, q, st, s, standing)
+}
+
+// unevenEnds ends some steps with a period, some at a sensor's very slot, and the others anywhere.
+func unevenEnds(plan *roster.Plan, q query.Query, periods roster.Period) (ends []roster.Time) {
+	random := rand.New(rand.NewPCG(uint64(q.From), uint64(q.To)))
+	for end := q.From; end < q.To; ends = append(ends, end) {
+		period := plan.PeriodAt(end) + 1 + min(periods, plan.PeriodAt(q.To)+1)
+		anywhere := time.Duration(random.Int64N(plan.Period.Milliseconds())) * time.Millisecond
+		within := [...]time.Duration{plan.Period - time.Millisecond, plan.Phase(roster.SensorID(random.IntN(plan.Enrolled()))), anywhere, 0}
+		end = plan.PeriodStart(period).Add(within[random.IntN(len(within))])
+	}
+	return ends
+}
+
+// checkSteps holds each step against the answer to a query for all of its readings.
+func checkSteps(t *testing.T, l *ledger.Ledger, plan *roster.Plan, q query.Query, st query.Stepping, s int, standing ledger.Standing) {
+	t.Helper()
 	trend, _ := l.Trend(q, st, s, standing, carryOn)
 	end, worst := q.From.Stamp(), api.Complete
 	for _, got := range trend.Steps {
@@ -170,7 +193,7 @@ func TestOneStepCanStandForTheLabelsOfMany(t *testing.T) {
 		standing := ledger.Standing{Facts: availability.Sound()}
 		standing.Facts.Keyless, standing.Facts.Lost = tc.keyless, tc.lost
 		many, _ := a.Trend(q, query.Stepping{Periods: 2}, 2, standing, carryOn)
-		one, _ := a.Trend(q, query.Stepping{Periods: a.plan.End(), LabelAs: 2}, 2, standing, carryOn)
+		one, _ := a.Trend(q, query.Stepping{Periods: a.plan.End(), LabelAs: &query.Stepping{Periods: 2}}, 2, standing, carryOn)
 		if many.Label != tc.want || one.Label != tc.want {
 			t.Errorf("%s: %s in steps, and %s in one", name, many.Label, one.Label)
 		}

@@ -71,13 +71,8 @@ func compareSilences(a, b excerpt.Silence) int {
 }
 
 // listSilences makes one gap of each run, among the part's other gaps, which are in order of time from firstGap on.
-// A sensor is not called silent at a time whose history is still to be read. The part is then unavailable.
 func (t *partBuilder) listSilences(firstGap int) {
-	from := t.From
-	if t.Facts.Unlisted && t.Facts.UnreadIn(t.From, t.To) {
-		from = t.Facts.UnreadUntil
-	}
-	switch {
+	switch from := t.silentFrom(); {
 	case from > t.To:
 	case t.viewed != nil && len(t.viewed.listed.Runs) > 0:
 		source, cuts := t.cutView(t.ledger.slotWindow(min(max(from, t.viewedFrom), t.viewedTo), t.viewedTo))
@@ -95,6 +90,14 @@ func (t *partBuilder) listSilences(firstGap int) {
 		cuts, t.part.Silent = t.cut(t.runs, t.ledger.slotWindow(from, t.To))
 		all.MergeInto(t.answer, t.place(cuts, firstGap))
 	}
+}
+
+// silentFrom returns the time after which a sensor may be called silent. It is not at a time whose history is still to be read. The part is then unavailable.
+func (t *partBuilder) silentFrom() roster.Time {
+	if t.Facts.Unlisted && t.Facts.UnreadIn(t.From, t.To) {
+		return t.Facts.UnreadUntil
+	}
+	return t.From
 }
 
 func (t *partBuilder) placeAll(runs []excerpt.Silence) {

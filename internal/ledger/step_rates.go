@@ -76,7 +76,7 @@ func (tt *trendBuilder) basisOf(steps []api.Step, i int) stepBasis {
 // placeOfRates returns where series of this shape leave their rates, or nil if they leave none.
 func (tt *trendBuilder) placeOfRates() *atomic.Pointer[ratedSteps] {
 	t := &tt.tally
-	if !t.Filter.IsZero() || t.From < t.Watermark.Add(-Recent) || len(tt.steps) < 2 || len(tt.steps) > 2*chunkPeriods {
+	if !t.Filter.IsZero() || tt.stepping.Ends != nil || t.From < t.Watermark.Add(-Recent) || len(tt.steps) < 2 || len(tt.steps) > 2*chunkPeriods {
 		return nil
 	}
 	shape := int(tt.stepping.Periods) + int(math.Ceil(t.To.Sub(t.From).Minutes()))

@@ -71,7 +71,7 @@ var sound = Standing{Facts: availability.Sound()}
 
 func (s *reporting) series(q query.Query, step time.Duration) *api.Series {
 	series := query.SeriesOf(s.plan, q)
-	series.Divide(s.plan, step)
+	_ = series.Divide(s.plan, api.SeriesQuery{Step: step}) // only a zone can be refused
 	var trends []api.Trend
 	for _, subregion := range q.Subregions {
 		trend, _ := s.Trend(series.Query, series.Stepping, subregion, sound, goOn)

@@ -18,40 +18,58 @@ const TrendsKind = "trends"
 var ErrHasty = errors.New("a replica has yet to account for the newest slots")
 
 // Trends returns one for each subregion of a series that has been dated and divided.
-func (j *Joiner) Trends(q query.Series) (trends []api.Trend, _ error) {
+func (j *Joiner) Trends(q query.Series) ([]api.Trend, error) {
+	return eachSubregion[api.Trend]{
+		kind:       TrendsKind,
+		terms:      func(part query.Query) any { return &query.Series{Query: part, Stepping: q.Stepping} },
+		isAbout:    func(t api.Trend, n int) bool { return t.Subregion == n && len(t.Steps) > 0 },
+		unanswered: func(share query.ShardSplit, detail string) []api.Trend { return q.Unanswered(j.Plan, share, detail) },
+	}.ask(j, &q.Query)
+}
+
+// eachSubregion is a kind of question whose reply is a list in CBOR, with one T for each subregion of the shard.
+type eachSubregion[T any] struct {
+	kind string
+	// terms returns the question's body for one shard's part of the query.
+	terms      func(part query.Query) any
+	isAbout    func(_ T, subregion int) bool
+	unanswered func(share query.ShardSplit, detail string) []T
+}
+
+func (e eachSubregion[T]) ask(j *Joiner, q *query.Query) (all []T, _ error) {
 	shares := query.Split(j.Plan, q.Subregions)
-	result, err := j.ask(&gateway.Request{Kind: TrendsKind, Patience: j.Patience}, shares, func(subregions []int) []byte {
-		return codec.Encode(&query.Series{Query: j.PartOf(q.Query, subregions), Stepping: q.Stepping})
+	result, err := j.ask(&gateway.Request{Kind: e.kind, Patience: j.Patience}, shares, func(subregions []int) []byte {
+		return codec.Encode(e.terms(j.PartOf(*q, subregions)))
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := j.checkPlan(&q.Query, result); err != nil {
+	if err := j.checkPlan(q, result); err != nil {
 		return nil, err
 	}
 	for i, share := range shares {
-		some, err := j.trendsIn(&q, share, result, &result.Replies[i])
+		some, err := e.read(j, share, result, &result.Replies[i])
 		if err != nil {
 			return nil, err
 		}
-		trends = append(trends, some...)
+		all = append(all, some...)
 	}
-	return trends, nil
+	return all, nil
 }
 
-func (j *Joiner) trendsIn(q *query.Series, share query.ShardSplit, result *gateway.Result, reply *gateway.Reply) (trends []api.Trend, _ error) {
+func (e eachSubregion[T]) read(j *Joiner, share query.ShardSplit, result *gateway.Result, reply *gateway.Reply) (list []T, _ error) {
 	if reply.Outcome != gateway.Answered {
 		detail, err := Failure(result, reply, j.ShortOfCPU())
-		return q.Unanswered(j.Plan, share, detail), err
+		return e.unanswered(share, detail), err
 	}
-	if err := codec.DecodeOwn(reply.Body, &trends); err != nil {
+	if err := codec.DecodeOwn(reply.Body, &list); err != nil {
 		return nil, err
 	}
-	if len(trends) == 0 {
+	if len(list) == 0 {
 		return nil, ErrHasty
 	}
-	if !slices.EqualFunc(trends, share.Subregions, func(t api.Trend, n int) bool { return t.Subregion == n && len(t.Steps) > 0 }) {
-		return q.Unanswered(j.Plan, share, ""), nil
+	if !slices.EqualFunc(list, share.Subregions, e.isAbout) {
+		return e.unanswered(share, ""), nil
 	}
-	return trends, nil
+	return list, nil
 }

@@ -50,7 +50,7 @@ func TestASeriesHasStepsOnlyWhereTimeIsAccountedFor(t *testing.T) {
 	} {
 		watermark := plan.Start.Add(tc.accounted)
 		s := SeriesOf(plan, Query{Subregions: make([]int, tc.subregions), From: plan.Start.Add(-day), To: watermark.Add(day), Watermark: watermark})
-		s.Divide(plan, tc.asked)
+		_ = s.Divide(plan, api.SeriesQuery{Step: tc.asked}) // only a zone can be refused
 		a := s.Answer(plan, nil)
 		if a.StepSeconds != tc.want.Seconds() {
 			t.Errorf("%s: a step of %v s", name, a.StepSeconds)

@@ -15,7 +15,7 @@ const stepBytes = 352
 
 // SeriesJSON is like a Format, and gives the same bytes as encoding/json, and a newline.
 func SeriesJSON(buf []byte, s *api.Series, flush Flush) ([]byte, error) {
-	between, err := SeriesOutline(s)
+	between, err := seriesOutline(s)
 	if err != nil {
 		return nil, err
 	}
@@ -33,8 +33,8 @@ func SeriesJSON(buf []byte, s *api.Series, flush Flush) ([]byte, error) {
 // ReadSeriesJSON is to a series what ReadJSON is to an answer.
 func ReadSeriesJSON(text []byte, s *api.Series) error { return gojson.Unmarshal(text, s) }
 
-// SeriesOutline returns the text before each trend's steps, and that after the last one's.
-func SeriesOutline(s *api.Series) ([][]byte, error) {
+// seriesOutline returns the text before each trend's steps, and that after the last one's.
+func seriesOutline(s *api.Series) ([][]byte, error) {
 	outline := *s
 	outline.Subregions = slices.Clone(s.Subregions)
 	for i := range outline.Subregions {
@@ -44,8 +44,8 @@ func SeriesOutline(s *api.Series) ([][]byte, error) {
 	return bytes.SplitAfter(append(text, '\n'), []byte(`"steps":[`)), err // no string can have the quotes bare
 }
 
-// AppendSteps appends what is between the brackets of a list of steps.
-func AppendSteps(buf []byte, steps []api.Step) ([]byte, error) {
+// appendSteps appends what is between the brackets of a list of steps.
+func appendSteps(buf []byte, steps []api.Step) ([]byte, error) {
 	var o objects
 	buf = slices.Grow(buf, len(steps)*stepBytes)
 	for i := range steps {
@@ -83,4 +83,16 @@ func (o *objects) appendRate(buf []byte, r *api.Rate) []byte {
 	buf = o.appendTime(append(buf, `,"from":"`...), r.From)
 	buf = o.appendTime(append(buf, `","to":"`...), r.To)
 	return append(appendInt(append(buf, `","readings":`...), r.Readings), '}')
+}
+
+// AppendSeries is like a Format, for "json", "csv" or "arrow".
+func AppendSeries(buf []byte, format string, s *api.Series, flush Flush) ([]byte, error) {
+	if format == "json" {
+		return SeriesJSON(buf, s, flush)
+	}
+	table, err := newFlatSeries(format, s)
+	if err != nil {
+		return nil, err
+	}
+	return table.whole(buf, flush)
 }

@@ -9,7 +9,7 @@ import (
 func TestAWindowMayBeginAtTheEpoch(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
-	for _, path := range []string{"/v1/readings", "/v1/series", "/v1/overview", "/v1/proof"} {
+	for _, path := range []string{"/v1/readings", "/v1/series", "/v1/peaks", "/v1/overview", "/v1/proof"} {
 		if resp, body := w.request(http.MethodGet, path+"?kind=pressure&subregions=0&from=1970-01-01T00:00:00Z", viewerToken, ""); resp.StatusCode != http.StatusOK {
 			t.Errorf("%s: %s %s", path, resp.Status, body)
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/gateway/join"
@@ -15,9 +14,10 @@ import (
 
 // longSeries sends a series of more steps than are made at once. As with a long answer, its labels come
 // first, from a series of one step. The steps follow as they are made, unless one has a worse label.
-func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) error {
+func (s *Server) longSeries(c *call, q query.Series, format string, checkWindow func() error) error {
 	whole := q
-	whole.Stepping.Periods, whole.Stepping.LabelAs = s.Plan.End(), q.Stepping.Periods
+	whole.Stepping = query.OneStep(q.Stepping.Normal)
+	whole.Stepping.LabelAs = &q.Stepping
 	heads, err := s.trendsOf(c, whole)
 	if err != nil {
 		return err
@@ -30,12 +30,12 @@ func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) e
 	}
 	series := q.Answer(s.Plan, heads)
 	status := s.announceSeries(c, series)
-	between, err := export.SeriesOutline(series)
+	out, err := export.NewLongSeries(format, series, c.send)
 	if err != nil {
 		return err
 	}
 	c.gzip.expectText()
-	if c.begin(status, "application/json"); c.Method == http.MethodHead {
+	if c.begin(status, export.ContentTypes[format]); c.Method == http.MethodHead {
 		return nil
 	}
 	trend, from := 0, q.From
@@ -43,10 +43,7 @@ func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) e
 		if trend == len(heads) {
 			return nil
 		}
-		head, before := &heads[trend], []byte(",")
-		if from == q.From {
-			before = between[trend]
-		}
+		i, head, begins := trend, &heads[trend], from == q.From
 		some, earlier := q.Piece(s.Plan, head.Subregion, from, s.pieceRows/2)
 		if from = some.To; from == q.To {
 			trend, from = trend+1, q.From
@@ -56,13 +53,13 @@ func (s *Server) longSeries(c *call, q query.Series, checkWindow func() error) e
 			if err != nil {
 				return nil, err
 			}
-			return export.AppendSteps(slices.Clip(before), steps[earlier:])
+			return out.Steps(i, begins, steps[earlier:])
 		}
-	}, c.send)
+	}, out.Write)
 	if err != nil {
 		return err
 	}
-	return c.send(between[len(heads)])
+	return out.End()
 }
 
 // stepsOf returns those of one piece of a trend.

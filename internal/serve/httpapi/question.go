@@ -27,6 +27,7 @@ func questions() map[string]question {
 		join.AnswerKind:        answerShare,
 		join.OfferKind:         offerWatermark,
 		join.TrendsKind:        answerTrends,
+		join.PeaksKind:         answerPeaks,
 		join.RowsKind:          answerRows,
 		shardAlarms.name:       shardAlarms.answer,
 		shardOpenAlarms.name:   shardOpenAlarms.answer,

@@ -95,6 +95,7 @@ var routes = []route{
 	{"GET", "/v1/readings/stream", viewer, true, (*Server).stream},
 	{"GET", "/v1/overview", viewer, true, seenThrough((*Server).overview)},
 	{"GET", "/v1/series", viewer, true, seenThrough((*Server).series)},
+	{"GET", "/v1/peaks", viewer, true, seenThrough((*Server).peaks)},
 	{"GET", "/v1/latest", viewer, true, seenThrough((*Server).latestReadings)},
 	{"GET", "/v1/proof", viewer, true, (*Server).proof},
 	{"GET", "/v1/export/readings", viewer, true, (*Server).exportReadings},

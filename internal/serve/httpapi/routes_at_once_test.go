@@ -16,7 +16,7 @@ func TestAReplicaAnswersEveryReadingRouteAtOnceWhileItRuns(t *testing.T) {
 	window := fmt.Sprintf("from=%v&to=%v", start.Stamp(), start.Add(2*time.Minute).Stamp())
 	readings := "kind=pressure&" + window
 	parameters := map[string]string{
-		"/v1/readings": readings, "/v1/overview": readings, "/v1/series": readings, "/v1/proof": readings, "/v1/latest": "kind=pressure",
+		"/v1/readings": readings, "/v1/overview": readings, "/v1/series": readings, "/v1/peaks": readings, "/v1/proof": readings, "/v1/latest": "kind=pressure",
 		"/v1/export/readings": readings, "/v1/export/records": window, "/v1/report": window,
 	}
 	var asking sync.WaitGroup

@@ -14,6 +14,7 @@ import (
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/export"
+	"example.com/levee/internal/shard/control"
 )
 
 // About what a step takes of a core and of memory, until it is sent.
@@ -33,23 +34,20 @@ const sealedEndsCost = 700 * time.Microsecond
 
 func (s *Server) series(c *call) error {
 	checkWindow := s.watchWindow()
-	params, err := c.only(api.SeriesParameters...)
+	params, format, err := s.takeFormat(c, "json", "csv", "arrow")
 	if err != nil {
-		return err
-	}
-	if err := s.resolveStretches(params); err != nil {
 		return err
 	}
 	q, err := api.ParseSeriesQuery(params)
 	if err != nil {
 		return badRequest(err)
 	}
-	return s.withSeries(c, q, func(divided query.Series) error { return s.sendSeries(c, divided, checkWindow) })
+	return s.withSeries(c, q, func(divided query.Series) error { return s.sendSeries(c, divided, format, checkWindow) })
 }
 
-func (s *Server) sendSeries(c *call, divided query.Series, checkWindow func() error) error {
+func (s *Server) sendSeries(c *call, divided query.Series, format string, checkWindow func() error) error {
 	if divided.Steps(s.Plan) > s.longFrom/4 {
-		return s.longSeries(c, divided, checkWindow)
+		return s.longSeries(c, divided, format, checkWindow)
 	}
 	trends, err := s.trendsOf(c, divided)
 	if err != nil {
@@ -60,30 +58,24 @@ func (s *Server) sendSeries(c *call, divided query.Series, checkWindow func() er
 	}
 	series := divided.Answer(s.Plan, trends)
 	c.gzip.expectText()
-	return c.writePieces(s.announceSeries(c, series), "json", func(buf []byte, flush export.Flush) ([]byte, error) { return export.SeriesJSON(buf, series, flush) })
+	return c.writePieces(s.announceSeries(c, series), format, func(buf []byte, flush export.Flush) ([]byte, error) {
+		return export.AppendSeries(buf, format, series, flush)
+	})
 }
 
 // announceSeries sets the headers that go with a series, and returns its status.
 func (s *Server) announceSeries(c *call, series *api.Series) (status int) {
-	c.header().Set(api.LabelHeader, string(series.Label))
-	c.header().Set(api.WatermarkHeader, series.Watermark.String())
-	return s.mark(c, labelsOf(series.Subregions))
+	return s.announceLabels(c, series.Label, series.Watermark, labelsOf(series.Subregions))
 }
 
-// expectSeries refuses a series for which the server has no time or memory.
-func (s *Server) expectSeries(c *call, q *query.Series) (time.Duration, error) {
-	cost := s.costOf(&q.Query) + time.Duration(len(q.Subregions))*lastRateCost
-	all, old := s.window(&q.Query)
-	cost += time.Duration((all - old).Hours() * float64(len(q.Subregions)) * float64(fitHourCost))
+// costOfAllValues estimates the work of a read that sums up every reading, given that of an hour which is not yet sealed.
+func (s *Server) costOfAllValues(q *query.Query, recentHour time.Duration) time.Duration {
+	all, old := s.window(q)
+	each := time.Duration((all - old).Hours() * float64(recentHour))
 	if old > 0 {
-		cost += time.Duration(len(q.Subregions)) * sealedEndsCost
+		each += sealedEndsCost
 	}
-	steps := q.Steps(s.Plan)
-	cost += time.Duration(steps) * stepCost
-	if err := s.admit(c, cost); err != nil {
-		return 0, err
-	}
-	return cost, c.permit.Hold(int64(steps) * stepBytes)
+	return s.costOf(q) + time.Duration(len(q.Subregions))*each
 }
 
 // answerTrends is the question for this shard's trends.
@@ -92,55 +84,34 @@ func answerTrends(s *Server, c *call, body []byte) ([]byte, error) {
 	if err := codec.DecodeOwn(body, &q); err != nil {
 		return nil, badRequest(err)
 	}
-	q.Delay(c.waited)
-	trends, err := s.ownTrends(c, q)
-	if err != nil && !errors.Is(err, join.ErrHasty) {
-		return nil, err
-	}
-	return codec.Encode(trends), nil
-}
-
-// ownTrends returns those of a series about this shard alone.
-func (s *Server) ownTrends(c *call, q query.Series) ([]api.Trend, error) {
-	if err := s.checkShare(&q.Query, c.clockTrouble == nil); err != nil {
-		return nil, err
-	}
-	if q.Stepping.Periods < 1 || q.Steps(s.Plan) > query.MaxSteps {
+	if !q.Stepping.Valid(q.To) || q.Steps(s.Plan) > query.MaxSteps {
 		return nil, problem(http.StatusBadRequest, "a series has 1 to %d steps", query.MaxSteps)
 	}
-	cost, err := s.expectSeries(c, &q)
-	if err != nil {
-		return nil, err
+	return s.seriesRead(c, &q).reply(s, c)
+}
+
+func (s *Server) seriesRead(c *call, q *query.Series) *subregionRead[api.Trend] {
+	steps := q.Steps(s.Plan)
+	return &subregionRead[api.Trend]{
+		query: &q.Query, bytes: int64(steps) * stepBytes, labels: labelsOf,
+		cost: s.costOfAllValues(&q.Query, fitHourCost) + time.Duration(len(q.Subregions))*lastRateCost + time.Duration(steps)*stepCost,
+		check: func(pending *control.PendingQuery) error {
+			if q.Sent == 0 {
+				return nil
+			}
+			// By the later of the two clocks, the asker's earliest watermark is never hasty.
+			if hasty, err := pending.Hasty(s.Node.Watermark(max(s.Now(), q.Sent)), c.Context().Err); hasty || err != nil {
+				return cmp.Or(err, join.ErrHasty)
+			}
+			return nil
+		},
+		one: func(pending *control.PendingQuery, i int, pause func() error) (api.Trend, error) {
+			return pending.Trend(i, q.Stepping, pause)
+		},
+		vouches: func(t api.Trend) bool {
+			return slices.ContainsFunc(t.Steps, func(step api.Step) bool { return step.Label != api.Unavailable })
+		},
 	}
-	defer c.permit.Rest()
-	pending, err := s.await(c, q.Query)
-	if err != nil {
-		return nil, err
-	}
-	if q.Sent != 0 {
-		// By the later of the two clocks, the asker's earliest watermark is never hasty.
-		if hasty, err := pending.Hasty(s.Node.Watermark(max(s.Now(), q.Sent)), c.Context().Err); hasty || err != nil {
-			return nil, cmp.Or(err, join.ErrHasty)
-		}
-	}
-	var trends []api.Trend
-	err = eachPart(s, c, len(q.Subregions), cost, func(i int, pause func() error) (api.Trend, error) {
-		return pending.Trend(i, q.Stepping, pause)
-	}, func(t api.Trend) error {
-		trends = append(trends, t)
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	vouches := func(t api.Trend) bool {
-		return slices.ContainsFunc(t.Steps, func(step api.Step) bool { return step.Label != api.Unavailable })
-	}
-	if c.clockTrouble != nil && slices.ContainsFunc(trends, vouches) {
-		return nil, c.clockTrouble // as in answerShare
-	}
-	c.verdict = new(s.judge.Of(s.Now(), labelsOf(trends)))
-	return trends, nil
 }
 
 // labelsOf returns an answer with the label of one step of each trend: one whose history is unread, or else
@@ -171,40 +142,40 @@ func (s *Server) seriesOf(c *call, asked api.SeriesQuery) (series *api.Series, e
 	return series, err
 }
 
+// resolveSeries fixes the window of a read of all values, whose bound is only its limit.
+func (s *Server) resolveSeries(asked api.Query) (query.Series, error) {
+	resolved, err := s.resolve(asked)
+	if err != nil {
+		return query.Series{}, err
+	}
+	if (asked.Above != nil || asked.Below != nil) && resolved.Values == roster.AllValues {
+		return query.Series{}, problem(http.StatusBadRequest, "every reading would be beyond this limit: values are from %v to %v", roster.MinValue.Float(), roster.MaxValue.Float())
+	}
+	return query.SeriesOf(s.Plan, resolved), nil
+}
+
 // withSeries fixes a series' window, watermark and steps, and calls answer. After join.ErrHasty it does so again, at the earliest watermark.
 func (s *Server) withSeries(c *call, asked api.SeriesQuery, answer func(query.Series) error) error {
-	resolved, err := s.resolve(asked.Query)
+	earliest, err := s.resolveSeries(asked.Query)
 	if err != nil {
 		return err
 	}
-	if (asked.Above != nil || asked.Below != nil) && resolved.Values == roster.AllValues {
-		return problem(http.StatusBadRequest, "every reading would be beyond this limit: values are from %v to %v", roster.MinValue.Float(), roster.MaxValue.Float())
-	}
-	earliest := query.SeriesOf(s.Plan, resolved)
-	q := earliest
-	if err := s.date(c, &q.Query); err != nil {
+	latest := earliest
+	if err := s.date(c, &latest.Query); err != nil {
 		return err
 	}
-	q.Divide(s.Plan, asked.Step)
-	if err := answer(q); !errors.Is(err, join.ErrHasty) {
-		return err
+	for _, q := range []query.Series{latest, earliest} {
+		if err := q.Divide(s.Plan, asked); err != nil {
+			return badRequest(err)
+		}
+		if err = answer(q); !errors.Is(err, join.ErrHasty) {
+			break
+		}
 	}
-	earliest.Divide(s.Plan, asked.Step)
-	return answer(earliest)
+	return err
 }
 
 // trendsOf asks all of a series' shards. It returns holding a core.
 func (s *Server) trendsOf(c *call, q query.Series) ([]api.Trend, error) {
-	if s.ownsAll(q.Subregions) {
-		trends, err := s.ownTrends(c, q)
-		if err != nil {
-			return nil, err
-		}
-		return trends, c.permit.Work(c.Context())
-	}
-	cost, err := s.expectSeries(c, &q)
-	if err != nil {
-		return nil, err
-	}
-	return s.joiner(c, cost).Trends(q)
+	return s.seriesRead(c, &q).anywhere(s, c, func(j *join.Joiner) ([]api.Trend, error) { return j.Trends(q) })
 }

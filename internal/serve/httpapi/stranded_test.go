@@ -20,7 +20,8 @@ func TestAStrandedReplicaGivesItsAnswerWith503(t *testing.T) {
 	w.eventually("control 0 knows it", w.controls[0].Stranded)
 	q := alarming(0, 0)
 	params := "?" + q.Values().Encode()
-	for _, path := range []string{"/v1/readings" + params, "/v1/overview" + params, "/v1/proof" + params, "/v1/series?kind=pressure&subregions=0&last=1m"} {
+	for _, path := range []string{"/v1/readings" + params, "/v1/overview" + params, "/v1/proof" + params, "/v1/series?kind=pressure&subregions=0&last=1m",
+		"/v1/peaks?kind=pressure&subregions=0&last=1m"} {
 		resp, body := w.request("GET", path, viewerToken, "")
 		var a struct{ Label api.Label }
 		if err := client.Decode([]byte(body), &a); err != nil || a.Label != api.Unavailable || resp.StatusCode != http.StatusServiceUnavailable ||

@@ -30,7 +30,7 @@ func (t *PendingQuery) Hasty(overdue roster.Time, between func() error) (bool, e
 	if end.From = max(end.From, overdue); end.From >= min(end.To, end.Watermark) {
 		return false, nil
 	}
-	oneStep := query.Stepping{Periods: roster.MaxPeriods, Normal: roster.AllValues}
+	oneStep := query.OneStep(roster.AllValues)
 	for i, s := range end.Subregions {
 		trend, err := t.node.ledger.Trend(end, oneStep, s, t.standing(i), between)
 		if err != nil {

@@ -23,7 +23,7 @@ func (b *bench) queryAndStep(s int) (*api.Answer, api.Step) {
 	q := b.above80(s)
 	q.Watermark = b.control(0).Watermark(b.now)
 	series := query.SeriesOf(b.plan, q)
-	series.Divide(b.plan, 24*time.Hour)
+	_ = series.Divide(b.plan, api.SeriesQuery{Step: 24 * time.Hour}) // only a zone can be refused
 	ready := false
 	pending := b.control(0).Begin(b.now, series.Query, func() { ready = true })
 	for b.drain(); !ready; b.run(step) {

@@ -54,6 +54,11 @@ func (p Past) Length() time.Duration { return p.For + p.Overrun }
 // Present returns the moment from which the scenario's times count.
 func (s *Scenario) Present(plan *roster.Plan) roster.Time { return plan.Start.Add(s.Past.Length()) }
 
+// RiverLevel returns what a gauge shows at a time, in metres, anywhere along the levee. The river's times count from the past's planned end.
+func (s *Scenario) RiverLevel(plan *roster.Plan, t roster.Time) float64 {
+	return s.Values.River.Level(t.Sub(plan.Start) - s.Past.For)
+}
+
 // Sealed returns the first period that is in no segment. No segment's interval reaches into the present.
 func (p Past) Sealed(plan *roster.Plan) roster.Period {
 	end := roster.Period(p.For / plan.Period)

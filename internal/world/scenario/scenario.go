@@ -176,7 +176,7 @@ func (s *Scenario) Field(plan *roster.Plan) (*field.Field, error) {
 func (s *Scenario) source(plan *roster.Plan) (*values.Source, error) {
 	source, err := values.New(s.Water(plan), s.Seed, plan)
 	if err == nil {
-		source.GivePast(s.Past.Length(), s.pastSurges(plan))
+		source.GivePast(s.Past.For, s.Past.Overrun, s.pastSurges(plan))
 	}
 	return source, err
 }

@@ -34,18 +34,24 @@ func TestPressureFollowsTheRiverThroughItsLag(t *testing.T) {
 	}
 }
 
-func TestTheGaugeShowsTheHydrographAndTheTide(t *testing.T) {
-	c := DefaultConfig()
-	if _, flows := source(t, c, 7).RiverLevel(0); flows {
-		t.Error("there is a river by default")
-	}
-	c.River = River{Tide: 1, TidePeriod: 4 * time.Hour, Hydrograph: []Stage{{0, 1}, {2 * time.Hour, 3}}}
-	s := source(t, c, 7)
-	s.GivePast(24*time.Hour, nil)
+func TestTheLevelIsTheHydrographAndTheTide(t *testing.T) {
+	r := River{Tide: 1, TidePeriod: 4 * time.Hour, Hydrograph: []Stage{{0, 1}, {2 * time.Hour, 3}}}
 	for at, want := range map[time.Duration]float64{-time.Hour: 0, 0: 1, time.Hour: 3, 2 * time.Hour: 3, 7 * time.Hour: 2} {
-		if got, flows := s.RiverLevel(roster.Time(24*time.Hour + at)); !flows || math.Abs(got-want) > 1e-9 {
+		if got := r.Level(at); math.Abs(got-want) > 1e-9 {
 			t.Errorf("at %v the level is %v, want %v", at, got, want)
 		}
+	}
+}
+
+// The past is made before its overrun is known, and the sensors then take its last slots again.
+func TestARiverIsTheSameWhateverThePastsOverrun(t *testing.T) {
+	c := DefaultConfig()
+	c.River = stormRiver()
+	making, running := source(t, c, 7), source(t, c, 7)
+	making.GivePast(time.Hour, roster.Lifetime, nil)
+	running.GivePast(time.Hour, 47*time.Second, nil)
+	if differ(making, running) {
+		t.Error("a sensor would give two versions of a reading")
 	}
 }
 

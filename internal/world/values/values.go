@@ -25,8 +25,9 @@ type Source struct {
 	ground         []ground
 	boils          []Boil
 	spikes         []Spike
-	// bank is nil without a river.
-	bank *bank
+	// bank is nil without a river, whose times begin riverPast after the network's start.
+	bank      *bank
+	riverPast time.Duration
 }
 
 // ground is what sets the values in one subregion.
@@ -76,8 +77,9 @@ func New(c Config, seed uint64, plan *roster.Plan) (*Source, error) {
 }
 
 // GivePast puts some time before that of the settings, with floods of its own and no replays. Call it before any other method.
-func (s *Source) GivePast(length time.Duration, floods []*Surge) {
-	s.past = length
+// A river flows through the past too, and so must not depend on the overrun, which is known only once that has been made.
+func (s *Source) GivePast(planned, overrun time.Duration, floods []*Surge) {
+	s.past, s.riverPast = planned+overrun, planned
 	s.addSurges(floods)
 }
 
@@ -113,14 +115,6 @@ func (s *Source) pressureSpread() float64 {
 	return math.Hypot(s.normal[roster.Pressure].Spread, s.bank.offset)
 }
 
-// RiverLevel returns what a gauge shows, in metres. It is the same all along the levee.
-func (s *Source) RiverLevel(t roster.Time) (metres float64, flows bool) {
-	if s.bank == nil {
-		return 0, false
-	}
-	return s.bank.river.Level(t.Sub(s.plan.Start) - s.past), true
-}
-
 // byRiver returns what a river adds to a drawn value.
 func (s *Source) byRiver(kind roster.Kind, x float64, elapsed time.Duration) float64 {
 	if kind == roster.Moisture {
@@ -146,7 +140,7 @@ func (s *Source) Measure(id roster.SensorID, x float64, t roster.Time) (roster.V
 		n := s.normal[kind]
 		v = n.Mean + n.Spread*quantile(s.noise.With(uint64(id)).With(uint64(elapsed+s.past)).Between(1e-12, 1-1e-12))
 		if s.bank != nil {
-			v += s.byRiver(kind, x, elapsed)
+			v += s.byRiver(kind, x, t.Sub(s.plan.Start)-s.riverPast)
 		}
 	}
 	swells := g.swells
