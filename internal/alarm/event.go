@@ -117,7 +117,7 @@ type Event struct {
 	// Deed is when the Proven last cheated, if the proof is of something past.
 	Deed roster.Time `cbor:",omitempty"`
 	// Weights is as in api.Alarm, and replaces any earlier ones.
-	Weights map[message.Name]float64 `cbor:",omitempty"`
+	Weights Weights `cbor:",omitzero"`
 
 	// Stretches names those that hold the subregion. Measure and During go with a danger.
 	Stretches []string `cbor:",omitempty"`

@@ -29,6 +29,11 @@ func Encode(v any) []byte {
 	return b
 }
 
+var orderedEncoder, _ = cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode() // the options are valid
+
+// EncodeInOrder encodes a map so that the same one always gives the same bytes.
+func EncodeInOrder[K comparable, V any](m map[K]V) ([]byte, error) { return orderedEncoder.Marshal(m) }
+
 // Decode decodes untrusted bytes.
 func Decode(b []byte, v any) error { return decoder.Unmarshal(b, v) }
 
