@@ -41,6 +41,7 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 	cmd.Flags().BoolVar(&options.Overload, "overload", false, "make every seed a flood on little CPU, with one fault")
 	cmd.Flags().BoolVar(&options.Breaks, "breaks", false, "give every seed several levees")
 	cmd.Flags().BoolVar(&options.Takeover, "takeover", false, "give every seed standbys, and take a shard's replicas away")
+	cmd.Flags().BoolVar(&options.Divided, "divided", false, "play each network in parts, as levee sim does a large one")
 	cmd.MarkFlagsMutuallyExclusive("overload", "outage", "takeover", "breaks")
 	cmd.Flags().BoolVar(&show, "show", false, "print the seed's scenario and run nothing")
 	cmd.Flags().BoolVar(&shrink, "shrink", false, "print the seed's scenario without the faults and attackers that its failure does not need")
@@ -67,7 +68,7 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 			if err != nil {
 				return err
 			}
-			return printSeed(cmd, sc, shrink)
+			return printSeed(cmd, options, sc, shrink)
 		}
 		if err := checkSeedsFlags(options.Seeds, options.Workers); err != nil {
 			return err
@@ -106,6 +107,9 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 		if options.Overload {
 			replay += " --overload"
 		}
+		if options.Divided {
+			replay += " --divided"
+		}
 		return fmt.Errorf("%d seeds failed; replay one with: %s", len(report.Failed), replay)
 	}
 	return cmd
@@ -121,9 +125,9 @@ func onlyScenario(ctx context.Context, o campaign.Options) (*scenario.Scenario, 
 	return nil, usagef("--show and --shrink take one file, not %d", len(o.Saved))
 }
 
-func printSeed(cmd *cobra.Command, sc *scenario.Scenario, shrink bool) error {
+func printSeed(cmd *cobra.Command, o campaign.Options, sc *scenario.Scenario, shrink bool) error {
 	if shrink {
-		outcome, err := campaign.Shrink(cmd.Context(), sc)
+		outcome, err := o.Shrink(cmd.Context(), sc)
 		if err != nil {
 			return err
 		}

@@ -36,8 +36,9 @@ func simCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sim [SCENARIO]",
 		Short: "Run a scenario in virtual time, check every answer and print the figures",
-		Long: `Sim runs the same sensor, storage and control code as a real cluster, on one
-core and in virtual time. The same scenario and seed give the same output.
+		Long: `Sim runs the same sensor, storage and control code as a real cluster, in
+virtual time. A large network uses many cores. The same scenario and seed give
+the same output on any number of them.
 It exits with status 1 if a promise is broken, or if it is interrupted. It then
 still prints what has run.`,
 		Example: `  levee sim storm --subregions 10 --for 1h

@@ -31,6 +31,9 @@ type Options struct {
 	Takeover bool
 	// Breaks gives every seed's network several levees.
 	Breaks bool
+	// Divided plays each network in parts, as the simulator does a large one. It is off because links between parts are slower,
+	// and so is the campaign. Turn it on after changing the simulator. See journal/simulating-in-parts.md.
+	Divided bool
 	// Saved scenarios, if there are any, are run in place of the seeds. See Load.
 	Saved []*scenario.Scenario
 	// Workers is how many seeds run side by side: one a core if 0.
@@ -96,6 +99,14 @@ func (o Options) Draw(ctx context.Context, seed uint64) (*scenario.Scenario, err
 	return DrawAfter(seed, o.Outage)
 }
 
+// stretch returns a seed's sim.Options.Stretch.
+func (o Options) stretch(seed uint64) int {
+	if !o.Divided {
+		return 0
+	}
+	return 1 + int(seed%2)
+}
+
 // Run tries each seed.
 func Run(ctx context.Context, o Options) (*Report, error) {
 	r := &Report{Failed: []Outcome{}, Drawn: map[string]int{}, Parts: map[api.Label]int{}, FalseAlarms: []uint64{}}
@@ -117,7 +128,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 			if err != nil {
 				return err
 			}
-			outcome, err := Try(running, sc)
+			outcome, err := o.Try(running, sc)
 			if err != nil {
 				return err
 			}
@@ -201,17 +212,17 @@ func (o Outcome) String() string {
 
 // Shrink drops faults and attackers from a failing scenario, one at a time, as
 // long as it still breaks the same first rule. It changes sc.
-func Shrink(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
-	best, err := Try(ctx, sc)
+func (o Options) Shrink(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
+	best, err := o.Try(ctx, sc)
 	if err != nil || len(best.Violations) == 0 {
 		return best, err
 	}
 	rule := best.Violations[0].Rule
 	stillFails := func() bool {
-		o, _ := Try(ctx, sc)
-		fails := slices.ContainsFunc(o.Violations, func(v check.Violation) bool { return v.Rule == rule })
+		outcome, _ := o.Try(ctx, sc)
+		fails := slices.ContainsFunc(outcome.Violations, func(v check.Violation) bool { return v.Rule == rule })
 		if fails {
-			best = o
+			best = outcome
 		}
 		return fails
 	}

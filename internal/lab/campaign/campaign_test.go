@@ -151,7 +151,7 @@ func TestShrinkKeepsOnlyWhatTheFailureNeeds(t *testing.T) {
 	node := scenario.Target{Role: scenario.Storage}
 	forGood := scenario.Fault{What: scenario.Kill, Who: node, At: 2 * time.Minute}
 	sc.Faults = []scenario.Fault{{What: scenario.Pause, Who: node, At: time.Minute, For: time.Second}, forGood}
-	outcome, err := Shrink(t.Context(), sc)
+	outcome, err := Options{}.Shrink(t.Context(), sc)
 	if err != nil || len(outcome.Violations) == 0 || outcome.Violations[0].Rule != LabelsReturn || !reflect.DeepEqual(sc.Faults, []scenario.Fault{forGood}) {
 		t.Errorf("got %v with faults %v, %v", outcome, sc.Faults, err)
 	}

@@ -82,7 +82,10 @@ type trial struct {
 
 // Try runs a scenario that Draw made, and checks it.
 // The error is only ever the context's.
-func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
+func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) { return Options{}.Try(ctx, sc) }
+
+// Try is the function, in parts if the options say so.
+func (o Options) Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 	t := &trial{
 		Outcome: Outcome{Seed: sc.Seed}, produced: map[roster.Slot]int{}, values: map[roster.Slot][]roster.Value{},
 		dead: map[roster.SensorID]bool{}, capturedSensors: map[message.Name]bool{}, confirmed: map[int][]api.Action{}, controlLost: map[int][]api.Time{},
@@ -90,7 +93,7 @@ func Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error) {
 	var err error
 	t.Simulation, err = sim.New(sc, sim.Options{
 		Truth: t, RememberAll: true, AskPoor: true, Encode: sc.Seed%8 == 0, Stragglers: sc.Seed%3 == 0, CopyRate: [...]float64{0, 100e3, -1}[sc.Seed/3%3],
-		Confirmed: t.confirm, Observation: func(o loadgen.Observation) {
+		Stretch: o.stretch(sc.Seed), Confirmed: t.confirm, Observation: func(o loadgen.Observation) {
 			t.checkSlowSite(sc, o)
 			t.checkSleepers(sc)
 		},

@@ -37,7 +37,7 @@ func (s *Simulation) scheduleChanges() {
 func (s *Simulation) noteUntaken(edition int) {
 	if !s.taken(edition) {
 		for n := s.Plan.SubregionsAt(s.now - 1); n < s.Plan.SubregionsAt(s.now); n++ {
-			s.checker.Untaken(n)
+			s.Checker().Untaken(n)
 		}
 	}
 }
@@ -108,7 +108,7 @@ func (s *Simulation) seat() {
 		switch was := !p.absent; {
 		case has && !was:
 			p.absent, p.credentials.shared, p.credentials.issued = false, s.signed, s.root.book.State().Signed()
-			p.faults = fault.Process{Who: p.addr, Serves: p.faults.Serves, Machine: machine{p}, Truth: recorder{s}, Now: s.Now}
+			p.faults = fault.Process{Who: p.addr, Serves: p.faults.Serves, Machine: machine{p}, Truth: recorder{s.part}, Now: s.Now}
 			p.start()
 		case !has && was:
 			p.absent = true
@@ -116,7 +116,7 @@ func (s *Simulation) seat() {
 			s.mustSuffer(machine{p}.Wipe())
 			// Its absence is no fault, but if it is added again it has lost its disk.
 			for _, event := range []string{truth.Fault, truth.Repair} {
-				recorder{s}.Record(truth.Event{Event: event, What: truth.Wipe, Who: p.addr.Name(), Subregion: p.faults.Serves.First, At: s.now.Stamp()})
+				recorder{s.part}.Record(truth.Event{Event: event, What: truth.Wipe, Who: p.addr.Name(), Subregion: p.faults.Serves.First, At: s.now.Stamp()})
 			}
 		}
 	}
@@ -125,6 +125,7 @@ func (s *Simulation) seat() {
 func (s *Simulation) amend(a roster.Amendment) {
 	s.mustSuffer(s.root.book.Revise(s.root.key, &api.Action{At: s.now.Stamp(), What: api.VerbGrow, Subject: fmt.Sprint("edition ", a.Edition), By: operatorName}, revision.Change{Amend: &a}))
 	plan := s.signed.Under(s.root.book.State().Amendments)
+	s.awaitChecker() // it reads the signed plan
 	s.signed = plan
 	s.seat()
 	if g := a.Growth; g != nil {
@@ -142,7 +143,7 @@ func (s *Simulation) amend(a roster.Amendment) {
 		}
 		s.turn++
 		if h := s.entry(); h != nil {
-			h.do(func() { s.mustSuffer(h.credentials.book.Add(s.root.book.State().Signed()...)) })
+			h.do(func() { h.mustSuffer(h.credentials.book.Add(s.root.book.State().Signed()...)) })
 		}
 		s.after(amendAgainAfter, finish)
 	}
@@ -177,7 +178,7 @@ func (s *Simulation) noteUnkeyed(event string, keyed int, plan *roster.Plan) {
 		return
 	}
 	for n := plan.SubregionsAt(plan.PeriodStart(plan.Growth[keyed].From) - 1); n < plan.SubregionsAt(s.now); n++ {
-		recorder{s}.Record(truth.Event{Event: event, What: "unkeyed", Who: s.sensors[n/zoneSize].addr.Name(), Subregion: n, At: s.now.Stamp()})
+		recorder{s.part}.Record(truth.Event{Event: event, What: "unkeyed", Who: s.sensors[n/zoneSize].addr.Name(), Subregion: n, At: s.now.Stamp()})
 	}
 }
 
@@ -198,7 +199,7 @@ func (p *process) followPlan() {
 	case isControl && !h.control.MustReopen(h.time()):
 		p.later(reopenEvery, p.life, func() { p.do(p.followPlan) })
 	case isControl || storage.MustReopen(p.addr.Index, p.plan, next):
-		p.later(0, p.life, p.reopen)
+		p.laterAlone(0, p.life, p.reopen)
 	default:
 		before := p.called()
 		p.plan = next

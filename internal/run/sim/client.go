@@ -123,7 +123,7 @@ func (s *Simulation) ask(q loadgen.Query, done func(*loadgen.Exchange)) {
 		if s.options.Exchange != nil {
 			s.options.Exchange(x)
 		}
-		s.checker.Exchange(x)
+		s.judge(func() { s.checker.Exchange(x) })
 		if done != nil {
 			done(x)
 		}

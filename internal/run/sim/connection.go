@@ -29,7 +29,7 @@ type side struct {
 	generation int
 	dialled    bool
 	// end is nil between control processes. Their messages keep their order: the last arrives at
-	// arrivesAt. spoiled is set once one has been lost, so that no later one may arrive.
+	// arrivesAt. spoiled is set once one has been lost, so that no later one may arrive. Those two belong to the far side's part.
 	end       *linkEnd
 	arrivesAt roster.Time
 	spoiled   bool
@@ -60,7 +60,7 @@ func (p *process) expects(from message.Addr) bool {
 	return p.plan.HasControl(from.Index) && slices.Contains(p.plan.LinkedTo(p.addr.Index), from.Index)
 }
 
-// dial calls after a wait, and again until that succeeds.
+// dial calls after a wait, and again until that succeeds. The conductor plays the handshake, since that looks at both processes.
 func (p *process) dial(to *process, wait time.Duration) {
 	life := p.life
 	again := func() {
@@ -87,13 +87,15 @@ func (p *process) dial(to *process, wait time.Duration) {
 			lost := true
 			if from.running && !from.faults.Paused() {
 				from.carry(at, backhaul.Handshake[flight/2][flight%2], func() {
-					if lost && (at.running && !at.faults.Paused() || !at.running && !at.unplugged) {
-						lost = false
-						step(flight+1, resends)
-					}
+					at.tell(func() {
+						if lost && (at.running && !at.faults.Paused() || !at.running && !at.unplugged) {
+							lost = false
+							step(flight+1, resends)
+						}
+					})
 				})
 			}
-			p.later(resendAfter+time.Duration(resends)*resendAfter, life, func() {
+			p.laterAlone(resendAfter+time.Duration(resends)*resendAfter, life, func() {
 				if lost {
 					lost = false
 					step(flight, resends+1)
@@ -101,7 +103,7 @@ func (p *process) dial(to *process, wait time.Duration) {
 			})
 		}
 	}
-	p.later(wait-time.Duration(p.sim.random.Int64N(int64(wait/2)+1)), life, func() { step(0, 0) })
+	p.laterAlone(wait-time.Duration(p.random.Int64N(int64(wait/2)+1)), life, func() { step(0, 0) })
 }
 
 // connect ends a handshake, and reports whether each has accepted the other's certificate.
@@ -126,10 +128,10 @@ func (s *side) open() {
 	p.sides[peer] = s
 	if p.addr.Role == message.Storage || peer.Role == message.Storage {
 		s.end = p.endFor(peer)
-		s.end.Up(p.sim.steady(), peer)
+		s.end.Up(p.steady(), peer)
 		p.touch(s.end)
 	}
-	p.node.Connected(p.sim.now, peer)
+	p.node.Connected(p.now, peer)
 }
 
 // thread returns the one that reads the connection.
@@ -164,7 +166,7 @@ func (s *side) close() {
 		s.end.Down(peer.addr)
 	}
 	s.hangUp()
-	p.node.Disconnected(p.sim.now, peer.addr)
+	p.node.Disconnected(p.now, peer.addr)
 	if s.dialled {
 		p.dial(peer, firstRedial)
 	}
@@ -172,8 +174,12 @@ func (s *side) close() {
 
 // hangUp tells the far side, after all that has been sent.
 func (s *side) hangUp() {
-	p := s.process
-	p.sim.at(max(s.arrivesAt, p.sim.now), func() { p.carry(s.far.process, 0, s.far.hungUp) })
+	p, far := s.process, s.far.process
+	p.hand(far.part, func() {
+		far.at(s.arrivesAt, func() {
+			far.hand(p.part, func() { p.carry(far, 0, s.far.hungUp) })
+		})
+	})
 }
 
 // hungUp closes the side as soon as its process can.
@@ -186,20 +192,25 @@ func (s *side) hungUp() {
 // stream sends a message to another control process.
 func (s *side) stream(m *message.Message) {
 	p, far := s.process, s.far.process
-	delay, crosses := p.streamTo(far, m)
-	s.arrivesAt = max(s.arrivesAt, p.sim.now.Add(delay+p.sim.transit()))
-	p.sim.at(s.arrivesAt, func() {
-		switch {
-		case p.cutFrom(far) || far.unplugged || p.life != s.life && p.unplugged:
-			s.spoiled = true
-		case s.spoiled || !crosses || far.life != s.far.life || !s.far.offer(func() { s.far.deliver(m) }):
-			s.spoiled = true
-			s.hungUp()
-			s.far.hungUp()
-		case far.free() && !s.far.isOpen():
-			s.hungUp()
-		}
+	p.cross(far, load{encode: func() []byte { return message.Encode(m) }}, func(delay time.Duration, crosses bool) {
+		s.arrivesAt = max(s.arrivesAt, far.now.Add(delay+far.transit()))
+		far.at(s.arrivesAt, func() { s.arrive(m, crosses) })
 	})
+}
+
+// arrive is the end of stream, in the far side's part.
+func (s *side) arrive(m *message.Message, crossed bool) {
+	p, far := s.process, s.far.process
+	switch {
+	case p.cutFrom(far) || far.unplugged || p.life != s.life && p.unplugged:
+		s.spoiled = true
+	case s.spoiled || !crossed || far.life != s.far.life || !s.far.offer(func() { s.far.deliver(m) }):
+		s.spoiled = true
+		far.hand(p.part, s.hungUp)
+		s.far.hungUp()
+	case far.free() && !s.far.isOpen():
+		far.hand(p.part, s.hungUp)
+	}
 }
 
 func (s *side) deliver(m *message.Message) {
@@ -210,11 +221,12 @@ func (s *side) deliver(m *message.Message) {
 	}
 	if logged := p.sim.options.Logged; logged != nil && p == p.sim.controls[0].process {
 		for _, b := range m.SignedBatches() {
-			logged(p.sim.now, b)
+			now := p.now
+			p.tell(func() { logged(now, b) })
 		}
 	}
 	p.chargeReceived(m)
-	p.node.Receive(p.sim.now, from, m)
+	p.node.Receive(p.now, from, m)
 }
 
 // hangUp closes the connections of a process that has ended.

@@ -37,19 +37,19 @@ func (h *controlHost) open() (_ message.Node, err error) {
 	if h.sim.options.Log != nil {
 		log = h.sim.options.Log.With("control", h.addr.Index)
 	}
-	monotonic := func() steady.Time { return steady.Start.Add(h.sim.Elapsed()) }
+	monotonic := func() steady.Time { return steady.Start.Add(h.Elapsed()) }
 	h.going = clock.KeepGoing(h.wall, monotonic)
 	options := control.Options{
-		Plan: h.plan, Index: h.addr.Index, Authority: h.sim.authority, Public: h.sim.public, Revisions: h.credentials.book,
+		Plan: h.plan, Index: h.addr.Index, Authority: h.authority, Public: h.sim.public, Revisions: h.credentials.book,
 		Incarnation: h.incarnation(), Disk: h.mountCopy(), Origin: h.rollbacks, Out: h.process, Log: log, Monotonic: monotonic,
-		Reopen: func() { h.later(0, h.life, h.reopen) },
+		Reopen: func() { h.laterAlone(0, h.life, h.reopen) },
 		Go:     h.setAside, Turns: turn{h},
 	}
 	options.Withheld = func() bool { return h.cpu <= 0.5 } // the daemon finds that out within a second
 	if core := h.core; core != nil {
 		options.Worked = h.chargeBatch
-		options.Grace = func() time.Duration { return core.grace(h.sim.now) }
-		options.Behind = func() time.Duration { return max(0, core.unread(h.sim.now)-budget.UsualLag) }
+		options.Grace = func() time.Duration { return core.grace(h.now) }
+		options.Behind = func() time.Duration { return max(0, core.unread(h.now)-budget.UsualLag) }
 	}
 	if h.control, err = control.Open(h.time(), options); err != nil {
 		return nil, err
@@ -59,7 +59,8 @@ func (h *controlHost) open() (_ message.Node, err error) {
 	h.openCore()
 	h.control.Listen(func(news []query.News) {
 		if h.sim.options.News != nil {
-			h.sim.options.News(news)
+			kept := slices.Clone(news)
+			h.tell(func() { h.sim.options.News(kept) })
 		}
 		for _, st := range h.sim.streams {
 			st.hear(h, news)
@@ -88,7 +89,7 @@ func (h *controlHost) close() {
 	h.closeCore()
 	for _, t := range h.trunks {
 		if !h.unplugged {
-			h.sim.at(max(t.upAt, h.sim.now), t.breakUp)
+			t.front.at(t.up.arrivesAt, func() { t.breakUp(t.front.process) })
 		}
 	}
 	turn{h}.Give()
@@ -102,7 +103,7 @@ func (h *controlHost) forgetTrunk(t *trunk) {
 
 // serving reports whether a client that tried the process would stay with it.
 func (h *controlHost) serving() bool {
-	return h.running && !h.faults.Paused() && h.control.Ready() && h.control.MayAnswer(h.time())
+	return h.running && !h.crashed && !h.faults.Paused() && h.control.Ready() && h.control.MayAnswer(h.time())
 }
 
 // time reads the process's clock.
@@ -114,7 +115,7 @@ func (h *controlHost) time() roster.Time {
 }
 
 func (h *controlHost) wall() roster.Time {
-	return h.sim.now.Add(h.faults.Troubles().ClockOffset(h.sim.now))
+	return h.now.Add(h.faults.Troubles().ClockOffset(h.now))
 }
 
 // Receive leaves the work under the lock to other threads, as the daemon does, if that takes time.
@@ -168,12 +169,12 @@ func (h *controlHost) Tick(now roster.Time) {
 func (h *controlHost) Due() roster.Time {
 	wait := h.control.Due().Sub(h.time())
 	if wait <= 0 || wait > 2*clock.Tolerance {
-		return h.sim.now
+		return h.now
 	}
-	if h.faults.Troubles().ClockStands(h.sim.now) {
+	if h.faults.Troubles().ClockStands(h.now) {
 		wait = max(wait, 10*time.Millisecond) // it may get no nearer
 	}
-	return h.sim.now.Add(max(wait, time.Microsecond))
+	return h.now.Add(max(wait, time.Microsecond))
 }
 
 func (h *controlHost) Connected(_ roster.Time, peer message.Addr) {

@@ -74,8 +74,10 @@ func (p *process) copyOn(c *diskCopy) {
 	alive := c.from.life == c.life
 	if alive && c.took <= c.deadline && p.reaches(c.from.process) {
 		rate := cmp.Or(p.sim.options.CopyRate, catchup.CopyRate)
-		for _, h := range c.from.hopsTo(p, nil) {
-			rate = min(rate, cmp.Or(h.Mbits*1e6/8, rate))
+		for _, h := range c.from.hopsTo(p) {
+			if h.Line != nil {
+				rate = min(rate, cmp.Or(h.Mbits*1e6/8, rate))
+			}
 		}
 		c.received += rate * copyStep.Seconds()
 		c.deadline = catchup.CopyDeadline(int64(c.size), int64(c.received), c.took)

@@ -151,10 +151,12 @@ func (p *process) guard(work func()) {
 	}
 	switch err := catchFailure(work); {
 	case errors.Is(err, pebbledisk.ErrDamaged):
-		p.engine.foundDamaged = p.sim.now
-		p.die()
-		p.later(restartAfter, p.life, p.revive)
+		p.engine.foundDamaged, p.crashed = p.now, true
+		p.tell(func() {
+			p.die()
+			p.laterAlone(restartAfter, p.life, p.revive)
+		})
 	case err != nil:
-		p.sim.fail(fmt.Errorf("the store of %s fails: %w", p.addr, err))
+		p.fail(fmt.Errorf("the store of %s fails: %w", p.addr, err))
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"example.com/levee/internal/shard/view"
 )
 
-// exchange is a query on its way.
+// exchange is a query on its way. It belongs to its entry's part from begin until that hands it back to the conductor.
 type exchange struct {
 	sim *Simulation
 	loadgen.Exchange
@@ -42,11 +42,12 @@ func (s *Simulation) newExchange(q loadgen.Query, done func(*loadgen.Exchange)) 
 func (x *exchange) sendTo(entry *controlHost) {
 	if entry == nil {
 		x.Answer, x.Error = nil, "no control process is ready"
-		x.finish()
+		x.Received = x.sim.now
+		x.done(&x.Exchange)
 	} else if passedTo := x.sim.gatewayFor(entry, x.Query.Query); passedTo != nil && x.round == nil {
-		x.begin(passedTo)
+		x.sim.hand(passedTo.part, func() { x.begin(passedTo) })
 	} else {
-		x.begin(&entry.front)
+		x.sim.hand(entry.part, func() { x.begin(&entry.front) })
 	}
 }
 
@@ -85,7 +86,7 @@ func (x *exchange) begin(entry *front) {
 	shares := query.Split(entry.plan, x.whole.Subregions)
 	switch own := entry.own; {
 	case !entry.running:
-		x.askAnother()
+		entry.tell(x.askAnother)
 	case own != nil && len(shares) == 1 && shares[0].Shard == own.shard():
 		entry.taken = append(entry.taken, x)
 		x.answerAlone(own)
@@ -135,7 +136,13 @@ func (x *exchange) conclude(err error) {
 		query.Conclude(x.sim.Plan, x.Query.Query, x.Answer)
 		x.concludeRound()
 	}
-	x.finish()
+	x.Received = x.entry.now
+	x.entry.tell(func() {
+		if err == nil {
+			x.concludePlain()
+		}
+		x.done(&x.Exchange)
+	})
 }
 
 // checkHasty has the checker judge an answer that is about to be asked for again, though no client gets it.
@@ -143,11 +150,8 @@ func (x *exchange) checkHasty() {
 	query.Conclude(x.sim.Plan, x.Query.Query, x.Answer)
 	x.concludeRound()
 	x.listRows()
-	x.Received = x.sim.now
-	x.sim.checker.Hasty(&x.Exchange)
-}
-
-func (x *exchange) finish() {
-	x.Received = x.sim.now
-	x.done(&x.Exchange)
+	hasty, s := x.Exchange, x.sim
+	hasty.Answer, hasty.Received = new(*x.Answer), x.entry.now
+	*x.Answer = api.Answer{} // or the next round would reuse its lists
+	x.entry.tell(func() { s.judge(func() { s.checker.Hasty(&hasty) }) })
 }

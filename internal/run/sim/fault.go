@@ -65,16 +65,16 @@ func (s *Simulation) apply(f scenario.Fault) {
 }
 
 // mustSuffer stops the run if a fault has failed. Like a cluster, it goes on past one that is refused.
-func (s *Simulation) mustSuffer(err error) {
+func (p *part) mustSuffer(err error) {
 	if err != nil && !errors.Is(err, fault.ErrRefused) {
-		s.fail(err)
+		p.fail(err)
 	}
 }
 
-func (p *process) revive() { p.sim.mustSuffer(p.faults.Revive(context.Background())) }
+func (p *process) revive() { p.mustSuffer(p.faults.Revive(context.Background())) }
 
 func (s *Simulation) applyInField(f scenario.Fault) {
-	s.changeSensors(func(some *simulated.Sensors) { some.Tick(s.now) })
+	s.changeSensors(func(now roster.Time, some *simulated.Sensors) { some.Tick(now) })
 	if f.What == scenario.Revoke {
 		s.RevokeSensor(roster.SensorID(f.Who.Index))
 	} else if f.IsOrder() {
@@ -98,7 +98,7 @@ func (m machine) Kill(unplugged bool) {
 	p := m.process
 	lost := p.buffered()
 	if unplugged {
-		p.unplugged, lost = true, max(lost, p.sim.random.IntN(2)*p.disk.Unflushed())
+		p.unplugged, lost = true, max(lost, p.random.IntN(2)*p.disk.Unflushed())
 	}
 	p.stop(lost)
 }
@@ -147,7 +147,7 @@ func (m machine) Rollback() error {
 
 func (m machine) Corrupt(f scenario.Fault) error {
 	p := m.process
-	harm, err := fault.Corrupt(f, p.engine.files, storeDir, p.sim.random)
+	harm, err := fault.Corrupt(f, p.engine.files, storeDir, p.random)
 	if err == nil && p.sim.options.Log != nil {
 		p.sim.options.Log.Info("harmed a store", "process", p.addr, "harm", harm)
 	}

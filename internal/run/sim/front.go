@@ -54,11 +54,11 @@ func (f *front) armCore() {
 		return
 	}
 	f.coreTickAt = due
-	f.later(due.Sub(f.sim.steady()), f.life, func() {
+	f.later(due.Sub(f.steady()), f.life, func() {
 		if f.coreTickAt == due {
 			f.doOn(timerThread, func() {
 				f.coreTickAt = steady.Never
-				f.fan.Tick(f.sim.steady())
+				f.fan.Tick(f.steady())
 				f.armCore()
 			})
 		}
@@ -70,7 +70,7 @@ func (f *front) time() roster.Time {
 	if f.own != nil {
 		return f.own.time()
 	}
-	return f.sim.now
+	return f.now
 }
 
 // fanOut has the query answered by its shards. The joiner waits for them as it does in a server, so it runs as a coroutine.
@@ -78,7 +78,7 @@ func (x *exchange) fanOut() {
 	f := x.entry
 	var err error
 	next, stop := iter.Pull(func(yield func(*gateway.Request) bool) {
-		joiner := join.Joiner{Front: joinFront{x, yield}, Plan: f.plan, Places: &x.sim.places, Patience: time.Duration(f.plan.Replicas+1) * f.plan.Deadline}
+		joiner := join.Joiner{Front: joinFront{x, yield}, Plan: f.plan, Places: &f.places, Patience: time.Duration(f.plan.Replicas+1) * f.plan.Deadline}
 		const unlimited = 1 << 30
 		x.joiner, x.Answer = &joiner, new(api.Answer)
 		err = joiner.Answer(x.whole, join.Limits{Answer: unlimited, Replies: unlimited}, x.Answer, nil)
@@ -91,7 +91,7 @@ func (x *exchange) fanOut() {
 			x.conclude(err)
 			return
 		}
-		f.fan.Begin(x.sim.steady(), request, func(result *gateway.Result) {
+		f.fan.Begin(f.steady(), request, func(result *gateway.Result) {
 			x.result = result
 			f.later(0, f.life, func() { f.doOn(queryThread, step) })
 		})
@@ -117,7 +117,9 @@ func (j joinFront) Unchecked(now roster.Time) roster.Time {
 	return now
 }
 
-func (j joinFront) Offer(shards []int) roster.Time { return j.entry.fan.Offer(j.sim.steady(), shards) }
+func (j joinFront) Offer(shards []int) roster.Time {
+	return j.entry.fan.Offer(j.entry.steady(), shards)
+}
 
 func (j joinFront) ShortOfCPU() bool { return false }
 
@@ -142,18 +144,37 @@ func (h *gatewayHost) open() (message.Node, error) {
 	return nil, nil
 }
 
-// followPlan takes up the latest that a control process runs under, as a gateway does from their revisions.
-func (h *gatewayHost) followPlan() {
+// latestPlan returns the latest that a control process runs under. A gateway learns that from their revisions.
+func (h *gatewayHost) latestPlan() *roster.Plan {
+	latest := h.plan
 	for _, c := range h.sim.controls {
-		if c.running && c.plan.Edition() > h.plan.Edition() {
-			h.plan = c.plan
+		if c.running && c.plan.Edition() > latest.Edition() {
+			latest = c.plan
 		}
 	}
+	return latest
+}
+
+// followPlan is the conductor's work.
+func (h *gatewayHost) followPlan() {
+	h.plan = h.latestPlan()
 	for shard := range h.plan.Shards() {
-		h.fan.Watch(h.sim.steady(), shard)
+		h.fan.Watch(h.steady(), shard)
 	}
 	h.armCore()
-	h.later(time.Second, h.life, func() { h.doOn(timerThread, h.followPlan) })
+	h.laterAlone(time.Second, h.life, h.lookAtPlans)
+}
+
+// lookAtPlans waits for a gateway that is stopped.
+func (h *gatewayHost) lookAtPlans() {
+	h.doOn(timerThread, func() {
+		life := h.life
+		h.tell(func() {
+			if h.life == life {
+				h.followPlan()
+			}
+		})
+	})
 }
 
 func (h *gatewayHost) close() { h.closeCore() }
@@ -162,10 +183,10 @@ func (h *gatewayHost) retune() { h.takeSiteLink() }
 
 // serving reports whether a client that tried the gateway would stay with it. One whose clock is wrong finds that out from the pulses.
 func (h *gatewayHost) serving() bool {
-	if !h.running || h.faults.Paused() || h.faults.Troubles().ClockOffset(h.sim.now) != 0 {
+	if !h.running || h.faults.Paused() || h.faults.Troubles().ClockOffset(h.now) != 0 {
 		return false
 	}
-	return slices.ContainsFunc(h.fan.Reach(h.sim.steady()).States, func(s gateway.State) bool { return s.Heard && s.Rank < message.Starting })
+	return slices.ContainsFunc(h.fan.Reach(h.steady()).States, func(s gateway.State) bool { return s.Heard && s.Rank < message.Starting })
 }
 
 // gatewayFor returns the one to which a control process passes a query, or nil if it answers that itself.

@@ -31,8 +31,6 @@ type linkEnd struct {
 	flushAt roster.Time
 }
 
-func (s *Simulation) steady() steady.Time { return steady.Start.Add(s.Elapsed()) }
-
 // endFor returns the end that holds the process's session with a peer. A storage node has only one.
 func (p *process) endFor(peer message.Addr) *linkEnd {
 	dials := p.addr.Role == message.Storage
@@ -58,13 +56,13 @@ func (p *process) touch(e *linkEnd) {
 func (p *process) flush() {
 	for _, e := range p.dirty {
 		e.dirty = false
-		e.Flush(p.sim.steady())
+		e.Flush(p.steady())
 		if e.Due() == steady.Never {
 			continue
 		}
-		if due := p.sim.now.Add(max(e.Due().Sub(p.sim.steady()), time.Microsecond)); due < e.flushAt {
+		if due := p.now.Add(max(e.Due().Sub(p.steady()), time.Microsecond)); due < e.flushAt {
 			e.flushAt = due
-			p.later(due.Sub(p.sim.now), p.life, func() {
+			p.later(due.Sub(p.now), p.life, func() {
 				if e.flushAt == due {
 					p.doOn(timerThread, func() { e.flushAt = roster.Never; p.touch(e) })
 				}
@@ -76,10 +74,13 @@ func (p *process) flush() {
 
 // Send implements message.Sender.
 func (p *process) Send(to message.Addr, m *message.Message) {
-	if p.chargeSent(to, m); p.sim.options.Encode {
+	side := p.sides[to]
+	// Parts may share no message. Those on a backhaul cross as bytes anyway.
+	leavesPart := side != nil && side.end == nil && side.far.process.part != p.part
+	if p.chargeSent(to, m); p.sim.options.Encode || leavesPart {
 		m = p.recode(m)
 	}
-	switch side := p.sides[to]; {
+	switch {
 	case side == nil || m == nil:
 	case side.end == nil:
 		side.stream(m)
@@ -97,7 +98,7 @@ func (p *process) recode(m *message.Message) *message.Message {
 		err = fmt.Errorf("it is out of bounds, with %d bytes", len(wire))
 	}
 	if err != nil && !p.mayBeCaptured() {
-		p.sim.fail(fmt.Errorf("a message from %s cannot be read: %w", p.addr, err))
+		p.fail(fmt.Errorf("a message from %s cannot be read: %w", p.addr, err))
 	}
 	return read
 }
@@ -116,39 +117,32 @@ func (p *process) transmit(to message.Addr, packet []byte) {
 		side := from.far
 		side.offer(func() {
 			side.process.touch(side.end)
-			for _, m := range side.end.Receive(p.sim.steady(), p.addr, packet) {
+			for _, m := range side.end.Receive(side.process.steady(), p.addr, packet) {
 				side.deliver(m)
 			}
 		})
 	})
 }
 
-// carry calls arrive when a packet has crossed to another process, unless it is lost. It reports whether it will.
-func (p *process) carry(to *process, size int, arrive func()) bool {
-	at := p.sim.now
-	for _, h := range p.hopsTo(to, make([]hop, 0, 3)) {
-		out, arrives := h.Datagram(p.sim.now, h.way, size)
-		if !arrives {
-			return false
+// carry calls arrive in another process's part when a packet has crossed to it, unless that is lost.
+func (p *process) carry(to *process, size int, arrive func()) {
+	life, cut := p.life, p.cutFrom(to)
+	p.cross(to, datagram(size), func(delay time.Duration, crosses bool) {
+		if !crosses || cut {
+			return
 		}
-		at = at.Add(out.Sub(p.sim.now))
-	}
-	if p.cutFrom(to) {
-		return false
-	}
-	life := p.life
-	p.sim.at(at.Add(p.sim.transit()), func() {
-		if !p.cutFrom(to) && (p.life == life || !p.unplugged) {
-			arrive()
-		}
+		to.after(delay+to.transit(), func() {
+			if !p.cutFrom(to) && (p.life == life || !p.unplugged) {
+				arrive()
+			}
+		})
 	})
-	return true
 }
 
-func (s *Simulation) transit() time.Duration {
-	took := minDelay + time.Duration(s.random.Int64N(int64(delaySpread)))
-	if s.options.Stragglers && s.random.IntN(stragglers) == 0 {
-		took += time.Duration(s.random.Int64N(int64(stragglerDelay)))
+func (p *part) transit() time.Duration {
+	took := minDelay + time.Duration(p.random.Int64N(int64(delaySpread)))
+	if p.sim.options.Stragglers && p.random.IntN(stragglers) == 0 {
+		took += time.Duration(p.random.Int64N(int64(stragglerDelay)))
 	}
 	return took
 }

@@ -41,7 +41,7 @@ func (s *Simulation) installSpares() {
 			continue
 		}
 		for _, id := range c.control.EnrolledSpares() {
-			s.changeSensors(func(some *simulated.Sensors) { some.Install(s.now, id) })
+			s.changeSensors(func(now roster.Time, some *simulated.Sensors) { some.Install(now, id) })
 		}
 	}
 }
@@ -72,7 +72,7 @@ func (s *Simulation) look() {
 			if s.options.Observation != nil {
 				s.options.Observation(o)
 			}
-			s.checker.Observe(o)
+			s.judge(func() { s.checker.Observe(o) })
 			if s.scenario.Lasts > 0 {
 				s.acknowledgeAll(o.Alarms)
 			}
@@ -178,25 +178,29 @@ func (s *Simulation) act(subregion int, what, subject string, call func(*control
 			a := api.Action{At: h.time().Stamp(), What: what, Subject: subject, By: operatorName}
 			// If every server's clock is wrong alike, the action has their date. The checker needs the true one.
 			asked, given := a, a
-			if h.time().Sub(s.now).Abs() > 2*clock.Tolerance {
-				given.At = s.now.Stamp()
+			if h.time().Sub(h.now).Abs() > 2*clock.Tolerance {
+				given.At = h.now.Stamp()
 			}
 			err := call(h, &a, func() {
-				settled = true
-				s.checker.Confirmed(given, s.now.Stamp())
-				// It may only be dated after an order that it countermands. Under any other date it counts as lost.
-				if later := a.At.UTC().Sub(asked.At.UTC()); later < 0 || later > 2*clock.Tolerance+time.Millisecond {
-					a = asked
-				}
-				if s.options.Confirmed != nil {
-					s.options.Confirmed(subregion, a)
+				h.tell(func() {
+					settled = true
+					s.Checker().Confirmed(given, s.now.Stamp())
+					// It may only be dated after an order that it countermands. Under any other date it counts as lost.
+					if later := a.At.UTC().Sub(asked.At.UTC()); later < 0 || later > 2*clock.Tolerance+time.Millisecond {
+						a = asked
+					}
+					if s.options.Confirmed != nil {
+						s.options.Confirmed(subregion, a)
+					}
+				})
+			})
+			h.tell(func() {
+				if err == nil {
+					s.Checker().Taken(given, h.addr.Index)
+				} else if !errors.Is(err, office.ErrNoTime) && !errors.Is(err, office.ErrOrderWaits) {
+					settled = true
 				}
 			})
-			if err == nil {
-				s.checker.Taken(given, h.addr.Index)
-			} else if !errors.Is(err, office.ErrNoTime) && !errors.Is(err, office.ErrOrderWaits) {
-				settled = true
-			}
 		})
 	}
 	try()

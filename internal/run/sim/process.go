@@ -24,13 +24,16 @@ type host interface {
 // process stands in for an operating-system process with its disk and its
 // cables. Work waits while the process is stopped, and takes no virtual time unless it has a core.
 type process struct {
-	sim    *Simulation
+	*part
 	addr   message.Addr
 	faults fault.Process
 	host   host
 	node   message.Node
 
+	// Only the conductor starts and stops a process. So any part may read running, life and unplugged, and its faults.
 	running bool
+	// crashed is set from a failure of its store until the conductor has stopped it.
+	crashed bool
 	// copying is set while a process that has been started copies a replica's disk. It is not running until that has ended.
 	copying *diskCopy
 	// life counts starts and stops, so that events of an earlier life are dropped.
@@ -105,7 +108,7 @@ func (p *process) boot() {
 	p.guard(func() {
 		node, err := p.host.open()
 		if err != nil {
-			p.sim.fail(fmt.Errorf("%s cannot start: %w", p.addr, err))
+			p.fail(fmt.Errorf("%s cannot start: %w", p.addr, err))
 			return
 		}
 		p.node = node
@@ -117,7 +120,7 @@ func (p *process) boot() {
 func (p *process) stop(lost int) {
 	p.copying = nil
 	if p.running {
-		p.running, p.thawing, p.node, p.backlog = false, false, nil, nil
+		p.running, p.crashed, p.thawing, p.node, p.backlog = false, false, false, nil, nil
 		p.life++
 		p.host.close()
 		p.hangUp()
@@ -145,26 +148,26 @@ func (p *process) mount() disk.Disk {
 func (p *process) sync(ticket uint64) {
 	p.charge(priceOfSync)
 	if p.faults.Troubles().DiskFull() {
-		p.later(0, p.life, p.die)
+		p.laterAlone(0, p.life, p.die)
 		return
 	}
 	_, delay := p.faults.Troubles().Starvation()
-	took := minSync + time.Duration(p.sim.random.Int64N(int64(syncSpread))) + delay
-	p.lastSync = max(p.lastSync, p.sim.now.Add(took))
-	p.later(p.lastSync.Sub(p.sim.now), p.life, func() {
+	took := minSync + time.Duration(p.random.Int64N(int64(syncSpread))) + delay
+	p.lastSync = max(p.lastSync, p.now.Add(took))
+	p.later(p.lastSync.Sub(p.now), p.life, func() {
 		p.disk.Flush(ticket)
 		p.doOn(timerThread, func() {
 			if p.engine != nil {
 				p.engine.store.Flush()
 			}
-			p.node.Synced(p.sim.now, ticket)
+			p.node.Synced(p.now, ticket)
 		})
 	})
 }
 
 // buffered draws how many writes a crash loses. The kernel keeps what it was
 // given, but not what still waited in the process.
-func (p *process) buffered() int { return p.sim.random.IntN(p.disk.Unflushed() + 1) }
+func (p *process) buffered() int { return p.random.IntN(p.disk.Unflushed() + 1) }
 
 // die ends a process whose disk has failed, as the real host does.
 func (p *process) die() {
@@ -173,20 +176,32 @@ func (p *process) die() {
 }
 
 func (p *process) incarnation() signedlog.Incarnation {
-	return signedlog.Incarnation(p.sim.random.Uint64())
+	return signedlog.Incarnation(p.random.Uint64())
 }
 
 // later schedules an event that only counts in the given life.
 func (p *process) later(d time.Duration, life int, event func()) {
-	p.sim.after(d, func() {
+	p.after(d, func() {
 		if p.life == life {
 			event()
 		}
 	})
 }
 
+// laterAlone is later, for an event of the conductor's.
+func (p *process) laterAlone(d time.Duration, life int, event func()) {
+	due := p.now.Add(d)
+	p.tell(func() {
+		p.sim.at(due, func() {
+			if p.life == life {
+				event()
+			}
+		})
+	})
+}
+
 func (p *process) frozen() bool {
-	return p.faults.Paused() || p.cpu < 1 && float64(p.sim.Elapsed()%cpuSlice) >= p.cpu*float64(cpuSlice)
+	return p.crashed || p.faults.Paused() || p.cpu < 1 && float64(p.Elapsed()%cpuSlice) >= p.cpu*float64(cpuSlice)
 }
 
 // free reports whether the process would do new work at once.
@@ -234,7 +249,7 @@ func (p *process) thaw() {
 		p.arm()
 	} else if !p.faults.Paused() && !p.thawing {
 		p.thawing = true
-		p.later(cpuSlice-p.sim.Elapsed()%cpuSlice, p.life, func() {
+		p.later(cpuSlice-p.Elapsed()%cpuSlice, p.life, func() {
 			p.thawing = false
 			p.thaw()
 		})
@@ -243,12 +258,12 @@ func (p *process) thaw() {
 
 // arm sends what the work has queued, and schedules the node's next Tick, unless one comes sooner already.
 func (p *process) arm() {
-	if p.node == nil {
+	if p.node == nil || p.crashed {
 		return
 	}
 	p.flush()
-	due := max(p.node.Due(), p.sim.now)
-	if due == p.sim.now && p.spins > 0 {
+	due := max(p.node.Due(), p.now)
+	if due == p.now && p.spins > 0 {
 		due = due.Add(tickPause)
 	}
 	if due >= p.tickAt {
@@ -256,7 +271,7 @@ func (p *process) arm() {
 	}
 	p.tickAt = due
 	life := p.life
-	p.sim.at(due, func() {
+	p.at(due, func() {
 		if p.life == life && p.tickAt == due {
 			p.doOn(timerThread, p.tick)
 		}
@@ -265,14 +280,14 @@ func (p *process) arm() {
 
 func (p *process) tick() {
 	p.tickAt = roster.Never
-	if p.node.Due() <= p.sim.now {
-		p.node.Tick(p.sim.now)
+	if p.node.Due() <= p.now {
+		p.node.Tick(p.now)
 	}
 	p.spins++
-	if p.node.Due() > p.sim.now {
+	if p.node.Due() > p.now {
 		p.spins = 0
 	} else if p.spins > maxSpins && p.core == nil {
-		p.sim.fail(fmt.Errorf("%s spins: it is due again at once after every Tick", p.addr))
+		p.fail(fmt.Errorf("%s spins: it is due again at once after every Tick", p.addr))
 	}
 }
 
@@ -282,15 +297,15 @@ type hosted struct {
 	station transceiver.Station
 }
 
-func (h hosted) Wake(roster.Time) { h.process.do(func() { h.station.Wake(h.process.sim.now) }) }
+func (h hosted) Wake(roster.Time) { h.process.do(func() { h.station.Wake(h.process.now) }) }
 
 func (h hosted) Hear(_ roster.Time, f transceiver.Frame) {
 	h.process.offer(mainThread, func() {
 		h.process.charge(priceOfPacket)
-		h.station.Hear(h.process.sim.now, f)
+		h.station.Hear(h.process.now, f)
 	})
 }
 
 func (h hosted) Sent(_ roster.Time, f transceiver.Frame, acknowledged bool) {
-	h.process.do(func() { h.station.Sent(h.process.sim.now, f, acknowledged) })
+	h.process.do(func() { h.station.Sent(h.process.now, f, acknowledged) })
 }

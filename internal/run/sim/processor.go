@@ -71,7 +71,7 @@ func (p *process) doOn(t thread, work func()) {
 	if len(c.jobs[t]) == 0 {
 		c.used[t] = max(c.used[t], c.level)
 	}
-	c.jobs[t] = append(c.jobs[t], job{work, p.sim.now})
+	c.jobs[t] = append(c.jobs[t], job{work, p.now})
 	p.runNextJob()
 }
 
@@ -79,7 +79,7 @@ func (p *process) doOn(t thread, work func()) {
 func (p *process) runNextJob() {
 	c := p.core
 	t, found := c.next()
-	if c.busy || !found || !p.running || p.faults.Paused() {
+	if c.busy || !found || !p.running || p.crashed || p.faults.Paused() {
 		return
 	}
 	next := c.jobs[t][0]
@@ -116,9 +116,9 @@ func (c *processor) unread(now roster.Time) time.Duration {
 func (p *process) mark() {
 	p.later(budget.MarkEvery, p.life, func() {
 		c := p.core
-		c.markedAt = p.sim.now
+		c.markedAt = p.now
 		p.doOn(timerThread, func() {
-			c.lag, c.markedAt = budget.Faded(max(c.lag, p.sim.now.Sub(c.markedAt))), 0
+			c.lag, c.markedAt = budget.Faded(max(c.lag, p.now.Sub(c.markedAt))), 0
 			p.mark()
 		})
 	})

@@ -34,7 +34,7 @@ func (p *process) rekey() {
 // rob gives a thief the storage node's keys and log.
 func (p *process) rob() {
 	n, generation := p.addr.Index, p.credentials.generation
-	recorder{p.sim}.Record(truth.Event{Event: truth.Captured, Who: p.addr.Name(), Subregion: n, At: p.sim.now.Stamp(), Until: p.sim.now.Stamp()})
+	recorder{p.sim.part}.Record(truth.Event{Event: truth.Captured, Who: p.addr.Name(), Subregion: n, At: p.now.Stamp(), Until: p.now.Stamp()})
 	log, err := signedlog.Open(p.sim.Plan, p.sim.public, p.disk, signedlog.Log{Subregion: n})
 	if err != nil {
 		return // the disk is damaged
@@ -42,7 +42,7 @@ func (p *process) rob() {
 	for _, tip := range slices.Backward(log.Vector()) {
 		if last := log.Batch(tip); last != nil && len(last.Entries) > 0 {
 			thief := attack.NewThief(p.sim.root.Signer(n, p.credentials.rekeys), last)
-			p.sim.after(time.Duration(p.sim.random.Int64N(int64(thiefEvery))), func() { p.impersonate(thief, generation) })
+			p.sim.after(time.Duration(p.random.Int64N(int64(thiefEvery))), func() { p.impersonate(thief, generation) })
 			return
 		}
 	}
@@ -58,7 +58,7 @@ func (p *process) impersonate(thief *attack.Thief, generation int) {
 		to.offer(mainThread, func() {
 			for _, m := range messages {
 				if to.admits(p.addr, generation) {
-					to.node.Receive(to.sim.now, p.addr, m)
+					to.node.Receive(to.now, p.addr, m)
 				}
 			}
 		})

@@ -34,14 +34,21 @@ type Result struct {
 // Result returns the figures so far.
 func (s *Simulation) Result() *Result {
 	s.look()
-	verdict := s.checker.Result()
+	verdict := s.Checker().Result()
 	if verdict.Story != nil {
 		verdict.Story.Memory = maps.Clone(s.memory)
 	}
 	return &Result{
 		Scenario: s.scenario.Name, Seeds: []uint64{s.scenario.Seed}, Subregions: s.Plan.Subregions(),
-		Result: verdict, Figures: s.medium.Figures(), Backhaul: s.traffic(), Bills: s.bills(),
+		Result: verdict, Figures: s.radioFigures(), Backhaul: s.traffic(), Bills: s.bills(),
 	}
+}
+
+func (s *Simulation) radioFigures() (all radiosim.Figures) {
+	for _, stretch := range s.stretches() {
+		all.Merge(s.partOf(stretch.First).medium.Figures())
+	}
+	return all
 }
 
 func (r *Result) String() string {

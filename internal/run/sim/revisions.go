@@ -49,16 +49,16 @@ func (p *process) reissue(what string, change func(*revision.State) (_ revision.
 	h := p.sim.replica(p.sim.turn % p.sim.signed.Shards())
 	book, who, c := p.sim.root.book, p.addr.Process(), &p.credentials
 	if h != nil {
-		p.sim.mustSuffer(book.Add(h.credentials.book.State().Signed()...))
+		p.mustSuffer(book.Add(h.credentials.book.State().Signed()...))
 	}
 	made, possible := change(book.State())
 	if !possible {
 		return
 	}
-	p.sim.mustSuffer(book.Revise(p.sim.root.key, &api.Action{At: p.sim.now.Stamp(), What: what, Subject: who.String(), By: operatorName}, made))
+	p.mustSuffer(book.Revise(p.sim.root.key, &api.Action{At: p.now.Stamp(), What: what, Subject: who.String(), By: operatorName}, made))
 	c.rekeys, c.generation, c.issued = book.State().Rekeys(who), book.State().Generation(who), book.State().Signed()
 	if h != nil {
-		h.do(func() { p.sim.mustSuffer(h.credentials.book.Add(c.issued...)) })
+		h.do(func() { h.mustSuffer(h.credentials.book.Add(c.issued...)) })
 	}
 }
 
@@ -75,7 +75,7 @@ func (p *process) openBook() {
 	c.running, c.book = c.generation, revision.NewBook(p.sim.root.book.Signers)
 	c.book.Watch(func(s *revision.State) { c.kept = s.Signed() })
 	if err := c.book.Add(slices.Concat(c.kept, c.issued)...); err != nil {
-		p.sim.fail(err)
+		p.fail(err)
 	}
 	p.plan = c.shared.Under(c.book.State().Amendments)
 	c.book.Watch(p.notePlan)

@@ -29,9 +29,9 @@ func (s *Simulation) RevokeSensor(id roster.SensorID) {
 				if err != nil {
 					return
 				}
-				s.checker.Action(a)
+				h.tell(func() { s.Checker().Action(a) })
 				state := h.control.Revisions.State()
-				h.later(time.Second, h.life, func() {
+				h.laterAlone(time.Second, h.life, func() {
 					settled = h.control.Spread(state)
 					if settled && s.options.Confirmed != nil {
 						s.options.Confirmed(home, a)

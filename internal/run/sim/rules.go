@@ -25,7 +25,7 @@ func (s *Simulation) ApplyRulesOf(district roster.DistrictID, rules []api.Rule) 
 		return errors.New("no control process of shard 0 is serving")
 	}
 	h.do(func() {
-		err = h.control.Revise(&api.Action{At: s.now.Stamp(), What: api.VerbRules, Subject: "danger rules", By: "operator"},
+		err = h.control.Revise(&api.Action{At: h.now.Stamp(), What: api.VerbRules, Subject: "danger rules", By: "operator"},
 			revision.NewRules(book.StoredFor(district)))
 	})
 	return err

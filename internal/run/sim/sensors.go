@@ -1,24 +1,20 @@
 package sim
 
 import (
-	"slices"
-	"time"
-
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
 	"example.com/levee/internal/world/radiosim"
-	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/simulated"
 )
 
-// sensorsHost runs the sensors of one zone, and is their simulated.Air. They lose
-// their memory when it stops, but not their flash.
+// sensorsHost runs the sensors of one zone. They lose their memory when it stops, but not their flash.
+// It is in the conductor's part if they are in several.
 type sensorsHost struct {
 	*process
 	chips simulated.Chips
-	// groups has the sensors that it began with, and then each lot that was given keys later. keyed counts the steps of growth among them.
+	// groups has the sensors that it began with, and then each lot that was given keys later, part by part. keyed counts the steps of growth among them.
 	groups []*simulated.Sensors
 	keyed  int
 	// cuts is what faults in the field add to the radio process's.
@@ -39,17 +35,19 @@ func (switchedOff) Wake(roster.Time)                          {}
 func (switchedOff) Hear(roster.Time, transceiver.Frame)       {}
 func (switchedOff) Sent(roster.Time, transceiver.Frame, bool) {}
 
-func (h *sensorsHost) ids() (ids []roster.SensorID) {
+// sensors yields each of the host's, with its part.
+func (h *sensorsHost) sensors(yield func(*part, roster.SensorID) bool) {
 	for home := range h.faults.Serves.All {
-		ids = append(ids, h.sim.Plan.Members(home)...)
+		for _, id := range h.sim.Plan.Members(home) {
+			if !yield(h.sim.partOf(home), id) {
+				return
+			}
+		}
 	}
-	return ids
 }
 
 func (h *sensorsHost) open() (message.Node, error) {
-	h.pausable = slices.ContainsFunc(h.sim.scenario.Faults, func(f scenario.Fault) bool {
-		return f.What == scenario.Pause && f.Who.Role == scenario.Sensors
-	})
+	h.pausable = pausesSensors(h.sim.scenario)
 	if h.chips == nil {
 		h.chips = simulated.ChipsInMemory()
 	}
@@ -64,32 +62,40 @@ func (h *sensorsHost) open() (message.Node, error) {
 func (h *sensorsHost) addKeyed() {
 	s, before := h.sim, h.keyed
 	h.keyed = s.keyed()
-	ids := slices.DeleteFunc(h.ids(), func(id roster.SensorID) bool {
-		steps := len(s.Plan.Knowing(id).Growth)
-		return steps <= before || steps > h.keyed
-	})
-	group := s.world.Sensors(ids, func(id roster.SensorID) keys.Sensor {
-		own := s.authority.Sensor(s.Plan, id)
-		own.Growth = s.notices
-		return own
-	}, h.chips, h)
-	h.groups = append(h.groups, group)
-	group.Start(s.now)
+	lots := map[*part][]roster.SensorID{}
+	for in, id := range h.sensors {
+		if steps := len(s.Plan.Knowing(id).Growth); before < steps && steps <= h.keyed {
+			lots[in] = append(lots[in], id)
+		}
+	}
+	for _, stretch := range s.stretches() {
+		in := s.partOf(stretch.First)
+		if lots[in] == nil {
+			continue
+		}
+		group := in.world.Sensors(lots[in], func(id roster.SensorID) keys.Sensor {
+			own := in.authority.Sensor(s.Plan, id)
+			own.Growth = s.notices
+			return own
+		}, h.chips, air{h, in.medium})
+		h.groups = append(h.groups, group)
+		group.Start(h.now)
+	}
 }
 
 func (h *sensorsHost) close() {
-	for _, id := range h.ids() {
-		h.sim.medium.Detach(transceiver.OfSensor(id))
+	for in, id := range h.sensors {
+		in.medium.Detach(transceiver.OfSensor(id))
 	}
 }
 
 // changeSensors does something to the sensors of each process that runs.
-func (s *Simulation) changeSensors(do func(*simulated.Sensors)) {
+func (s *Simulation) changeSensors(do func(roster.Time, *simulated.Sensors)) {
 	for _, h := range s.sensors {
 		if h.running {
 			h.do(func() {
 				for _, group := range h.groups {
-					do(group)
+					do(h.now, group)
 				}
 			})
 		}
@@ -97,29 +103,39 @@ func (s *Simulation) changeSensors(do func(*simulated.Sensors)) {
 }
 
 func (h *sensorsHost) retuneRadios() {
-	for _, id := range h.ids() {
-		h.retuneRadio(transceiver.OfSensor(id))
+	for in, id := range h.sensors {
+		air{h, in.medium}.retune(transceiver.OfSensor(id))
 	}
 }
 
-func (h *sensorsHost) retuneRadio(addr transceiver.Addr) {
-	h.sim.medium.SetCut(addr, h.cuts[addr]|radioHost{h.sim.processes[message.Radio][h.addr.Index]}.cut())
+// air is the simulated.Air of a host's sensors in one part.
+type air struct {
+	host *sensorsHost
+	*radiosim.Medium
 }
 
-func (h *sensorsHost) Port(addr transceiver.Addr) transceiver.Port { return h.sim.medium.Port(addr) }
+func (a air) retune(addr transceiver.Addr) {
+	h := a.host
+	a.Medium.SetCut(addr, h.cuts[addr]|radioHost{h.sim.processes[message.Radio][h.addr.Index]}.cut())
+}
 
-func (h *sensorsHost) Attach(now roster.Time, addr transceiver.Addr, station transceiver.Station) {
-	if h.pausable {
+func (a air) Attach(now roster.Time, addr transceiver.Addr, station transceiver.Station) {
+	if h := a.host; h.pausable {
 		h.unplug(addr)
 		h.plugs[addr] = &plug{station}
 		station = hosted{h.process, h.plugs[addr]}
 	}
-	h.sim.medium.Attach(now, addr, station)
+	a.Medium.Attach(now, addr, station)
 }
 
-func (h *sensorsHost) Detach(addr transceiver.Addr) {
-	h.unplug(addr)
-	h.sim.medium.Detach(addr)
+func (a air) Detach(addr transceiver.Addr) {
+	a.host.unplug(addr)
+	a.Medium.Detach(addr)
+}
+
+func (a air) SetCut(addr transceiver.Addr, cut radiosim.Cut) {
+	a.host.cuts[addr] = cut
+	a.retune(addr)
 }
 
 func (h *sensorsHost) unplug(addr transceiver.Addr) {
@@ -128,25 +144,20 @@ func (h *sensorsHost) unplug(addr transceiver.Addr) {
 	}
 }
 
-func (h *sensorsHost) UseFlash(addr transceiver.Addr, d time.Duration) {
-	h.sim.medium.UseFlash(addr, d)
-}
-
-func (h *sensorsHost) SetCut(addr transceiver.Addr, cut radiosim.Cut) {
-	h.cuts[addr] = cut
-	h.retuneRadio(addr)
-}
-
 // runOut tells a sensor's process that its battery is flat.
-func (s *Simulation) runOut(_ roster.Time, id roster.SensorID) {
-	s.after(0, func() { s.changeSensors(func(some *simulated.Sensors) { some.RunOut(s.now, id) }) })
+func (p *part) runOut(_ roster.Time, id roster.SensorID) {
+	s := p.sim
+	p.tell(func() {
+		s.after(0, func() { s.changeSensors(func(now roster.Time, some *simulated.Sensors) { some.RunOut(now, id) }) })
+	})
 }
 
 // Drawn returns the charge that each sensor has used so far, in mA s.
 func (s *Simulation) Drawn() map[roster.SensorID]float64 {
 	all := map[roster.SensorID]float64{}
 	for id := range roster.SensorID(s.Plan.Enrolled()) {
-		all[id] = s.medium.Drawn(id)
+		home, _ := s.Plan.Home(id)
+		all[id] = s.partOf(home).medium.Drawn(id)
 	}
 	return all
 }

@@ -7,12 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"runtime/debug"
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/judge/check"
 	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/ledger/query"
@@ -21,11 +18,7 @@ import (
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
-	"example.com/levee/internal/world/agenda"
-	"example.com/levee/internal/world/chance"
-	"example.com/levee/internal/world/radiosim"
 	"example.com/levee/internal/world/scenario"
-	"example.com/levee/internal/world/simulated"
 	"example.com/levee/internal/world/truth"
 )
 
@@ -68,6 +61,11 @@ type Options struct {
 	// leave such a site, and its waits would enter the figures. Turn it on to search for faults, as the campaign
 	// does. See journal/poor-replica.md.
 	AskPoor bool
+	// Stretch divides a network of any size into parts, with so many subregions in each part of the levee. That is another run of
+	// the seed. It is for tests, and is off because a small network is faster as one part. See journal/simulating-in-parts.md.
+	Stretch int
+	// Cores is how many a divided network uses. The default is its share of the machine's. It changes no result.
+	Cores int
 
 	// Progress is called every ten virtual seconds, with the time covered since its last call.
 	Progress func(step time.Duration)
@@ -110,39 +108,36 @@ func Run(ctx context.Context, sc *scenario.Scenario, o Options) (*Result, error)
 // Simulation is a run in progress. It is not safe for concurrent use, but any
 // number of them can run side by side.
 type Simulation struct {
+	// part is the conductor.
+	*part
+	// parts has the others, if the network is divided. The first have so long a stretch of the levee each.
+	parts   []*part
+	stretch int
+	// windowIsOpen is set while they run.
+	windowIsOpen bool
+
 	// Plan is the last that the network will have, which the field has from the start. signed is the root's, so far.
 	Plan, signed *roster.Plan
 	// notices has those of the steps of growth whose sensors have keys. It is nil if the roster never grows.
 	notices *keys.Notices
 
-	scenario  *scenario.Scenario
-	options   Options
-	world     *simulated.World
-	authority keys.Authority
-	root      root
-	public    *keys.Public
-	medium    *radiosim.Medium
-	checker   *check.Checker
+	scenario *scenario.Scenario
+	options  Options
+	root     root
+	public   *keys.Public
+	checker  *check.Checker
+	// judging is set while the checker runs behind.
+	judging *judging
 
-	now    roster.Time
-	events agenda.Queue[func()]
-	random *rand.Rand
 	// putOff is how much later than written the scenario's faults come.
 	putOff time.Duration
-	// failure stops the run.
-	failure error
 
 	processes map[message.Role][]*process
 	sensors   []*sensorsHost
 	storage   []*storageHost
 	controls  []*controlHost
 	gateways  []*gatewayHost
-	// waking has the standbys that hold a turn.
-	waking  []*controlHost
-	streams []*streamClient
-	// trunkRandom is for the links of the fan-out, so that a query about another shard changes no other draw.
-	trunkRandom *rand.Rand
-	places      join.Places
+	streams   []*streamClient
 	// plains is for Options.Labelled: see notePlain.
 	plains map[string]*api.Answer
 	// turn spreads queries over the replicas.
@@ -172,12 +167,11 @@ func begin(ctx context.Context, sc *scenario.Scenario, o Options) (*Simulation, 
 		keep = 0
 	}
 	s := &Simulation{
-		Plan: plan, signed: plan.Origin(), scenario: sc, options: o, now: Start.Add(o.Age), actionCounts: map[actionSubject]int{}, alarmLists: map[int]alarmList{},
-		random:      rand.New(rand.NewPCG(sc.Seed, uint64(chance.From(sc.Seed, "simulation")))),
-		trunkRandom: rand.New(rand.NewPCG(sc.Seed, uint64(chance.From(sc.Seed, "fan-out")))), plains: map[string]*api.Answer{},
-		// The keys follow from the seed because tags steer the run: a report's ID is their hash.
-		authority: keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))}.Cached(),
+		Plan: plan, signed: plan.Origin(), scenario: sc, options: o, stretch: stretchFor(sc, plan, o),
+		actionCounts: map[actionSubject]int{}, alarmLists: map[int]alarmList{}, plains: map[string]*api.Answer{},
 	}
+	// The keys follow from the seed because tags steer the run: a report's ID is their hash.
+	s.part = s.makePart(Start.Add(o.Age), keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))}, "")
 	s.checker = check.New(check.Options{
 		Subregions: plan.Subregions(), Period: plan.Period, Keep: keep,
 		Network: check.NetworkOf(sc, plan), Merges: s.observedAs, Owns: s.owns, Since: s.now.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
@@ -187,17 +181,7 @@ func begin(ctx context.Context, sc *scenario.Scenario, o Options) (*Simulation, 
 		return nil, err
 	}
 	s.public = s.root.Public(s.authority, roster.Span{Last: plan.Subregions() - 1})
-	s.world, err = simulated.New(sc, plan, recorder{s})
-	if err != nil {
-		return nil, err
-	}
-	radio, err := s.world.Medium(&s.authority)
-	if err != nil {
-		return nil, err
-	}
-	radio.Flat = s.runOut
-	s.medium, err = radiosim.New(s.now, radio)
-	if err != nil {
+	if err := s.layField(); err != nil {
 		return nil, err
 	}
 	s.placeProcesses()
@@ -240,39 +224,9 @@ func (s *Simulation) Close() {
 	}
 }
 
-// recorder is the truth.Sink of the whole run.
-type recorder struct{ sim *Simulation }
-
-func (r recorder) Record(e truth.Event) {
-	if r.sim.options.Truth != nil {
-		r.sim.options.Truth.Record(e)
-	}
-	r.sim.checker.Record(e)
-}
-
 // Authority returns the run's keys, for reading the batches that Options.Logged sees.
 // They are for the run's goroutine only.
 func (s *Simulation) Authority() keys.Authority { return s.authority }
-
-// Checker returns the run's checker, which knows what has happened so far.
-func (s *Simulation) Checker() *check.Checker { return s.checker }
-
-// Now returns the virtual time.
-func (s *Simulation) Now() roster.Time { return s.now }
-
-// Elapsed returns the virtual time since the network began.
-func (s *Simulation) Elapsed() time.Duration { return s.now.Sub(Start) }
-
-func (s *Simulation) at(t roster.Time, event func()) { s.events.Add(max(t, s.now), event) }
-
-func (s *Simulation) after(d time.Duration, event func()) { s.at(s.now.Add(d), event) }
-
-// fail stops the run for a reason that no checker would see.
-func (s *Simulation) fail(err error) {
-	if s.failure == nil {
-		s.failure = fmt.Errorf("seed %d, at %v: %w", s.scenario.Seed, s.Elapsed(), err)
-	}
-}
 
 // RunUntil advances to so long after the network began.
 func (s *Simulation) RunUntil(ctx context.Context, elapsed time.Duration) error {
@@ -288,27 +242,4 @@ func (s *Simulation) RunUntil(ctx context.Context, elapsed time.Duration) error 
 		}
 	}
 	return s.failure
-}
-
-// ErrPanic means that a node's code panicked, which would have ended its process.
-var ErrPanic = errors.New("panic")
-
-func (s *Simulation) advance(until roster.Time) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			s.fail(fmt.Errorf("%w: %v\n%s", ErrPanic, cause, debug.Stack()))
-		}
-	}()
-	for s.failure == nil {
-		// A frame can schedule an event, so the radio moves one instant at a time.
-		next := min(s.events.Due(), s.medium.Due(), until)
-		s.now = max(s.now, next)
-		s.medium.Run(s.now)
-		if s.events.Due() <= s.now {
-			_, event := s.events.Pop()
-			event()
-		} else if next == until {
-			return
-		}
-	}
 }

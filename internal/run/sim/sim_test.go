@@ -37,7 +37,7 @@ type sinkFunc func(truth.Event)
 
 func (f sinkFunc) Record(e truth.Event) { f(e) }
 
-// fingerprint covers every truth event, every answer and the figures.
+// fingerprint covers every truth event, every answer, stream and list of alarms, and the figures.
 func fingerprint(t *testing.T, sc *scenario.Scenario, o sim.Options) uint64 {
 	t.Helper()
 	sum := fnv.New64a()
@@ -48,6 +48,8 @@ func fingerprint(t *testing.T, sc *scenario.Scenario, o sim.Options) uint64 {
 	}
 	o.For, o.Truth = 100*time.Second, sinkFunc(func(e truth.Event) { fmt.Fprint(sum, e) })
 	o.Exchange = func(x *loadgen.Exchange) { note(x.Answer) }
+	o.Streamed = func(e *loadgen.Streamed) { note(e.Event) }
+	o.Observation = func(seen loadgen.Observation) { note(seen) }
 	result, err := sim.Run(t.Context(), sc, o)
 	if err != nil {
 		t.Fatal(err)

@@ -1,18 +1,20 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/backhaul"
 )
 
 // line puts a link in use, or returns nil if it slows nothing.
-func (s *Simulation) line(link backhaul.Link) *backhaul.Line {
+func (p *part) line(link backhaul.Link) *backhaul.Line {
 	if link == (backhaul.Link{}) {
 		return nil
 	}
-	return &backhaul.Line{Link: link, Random: s.random}
+	return &backhaul.Line{Link: link, Random: p.random}
 }
 
 // hop is one way of a line.
@@ -21,8 +23,8 @@ type hop struct {
 	way backhaul.Direction
 }
 
-// hopsTo appends the lines that lie between two processes.
-func (p *process) hopsTo(to *process, hops []hop) []hop {
+// hopsTo returns the lines that lie between two processes: the sender's two, and then the receiver's. Any may be nil.
+func (p *process) hopsTo(to *process) (hops [3]hop) {
 	var between *backhaul.Line
 	if p.isAtSite() && to.isAtSite() {
 		if p.site == to.site {
@@ -30,24 +32,57 @@ func (p *process) hopsTo(to *process, hops []hop) []hop {
 		}
 		between = p.between
 	}
-	for _, h := range [...]hop{{p.backhaul, backhaul.Up}, {between, backhaul.Up}, {to.backhaul, backhaul.Down}} {
-		if h.Line != nil {
-			hops = append(hops, h)
-		}
-	}
-	return hops
+	return [...]hop{{p.backhaul, backhaul.Up}, {between, backhaul.Up}, {to.backhaul, backhaul.Down}}
 }
 
-// streamTo returns how long those lines hold up a message to another control process, unless they break its connection.
-func (p *process) streamTo(to *process, m *message.Message) (delay time.Duration, crosses bool) {
-	for _, h := range p.hopsTo(to, make([]hop, 0, 3)) {
-		took, crosses := h.Stream(p.sim.now, h.way, len(message.Encode(m)))
+// load is what crosses a line: a datagram, or a message of a connection.
+type load struct {
+	size int
+	// encode is set for a message. Only a line needs to know its size.
+	encode func() []byte
+}
+
+func datagram(size int) load { return load{size: size} }
+
+// over puts a load on some lines, and returns how long they hold it up, unless they lose it.
+func (l load) over(now roster.Time, hops []hop) (delay time.Duration, crosses bool) {
+	for _, h := range hops {
+		var took time.Duration
+		switch {
+		case h.Line == nil:
+			continue
+		case l.encode != nil:
+			took, crosses = h.Stream(now, h.way, l.size)
+		default:
+			var out roster.Time
+			out, crosses = h.Datagram(now, h.way, l.size)
+			took = out.Sub(now)
+		}
 		if !crosses {
 			return 0, false
 		}
 		delay += took
 	}
 	return delay, true
+}
+
+// cross puts a load on the lines to another process, and calls then in that one's part, with how much longer they hold it up.
+// A line is only ever used by the part of the process that has it.
+func (p *process) cross(to *process, l load, then func(delay time.Duration, crosses bool)) {
+	hops, sent := p.hopsTo(to), p.now
+	if l.encode != nil && cmp.Or(hops[0].Line, hops[1].Line, hops[2].Line) != nil {
+		l.size = len(l.encode())
+	}
+	near, leaves := l.over(sent, hops[:2])
+	last := hops[2]
+	p.hand(to.part, func() {
+		if !leaves {
+			then(0, false)
+			return
+		}
+		far, arrives := l.over(to.now, []hop{last})
+		then(max(0, sent.Add(near+far).Sub(to.now)), arrives)
+	})
 }
 
 func (p *process) isAtSite() bool {
@@ -59,7 +94,7 @@ func (h *controlHost) retune() { h.takeSiteLink() }
 // takeSiteLink puts the process behind its site's poor link, or takes that away.
 func (p *process) takeSiteLink() {
 	if link := p.faults.Troubles().SiteLink(p.sim.Plan); p.backhaul == nil || p.backhaul.Link != link {
-		p.backhaul = p.sim.line(link)
+		p.backhaul = p.line(link)
 	}
 }
 

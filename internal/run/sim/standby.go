@@ -7,23 +7,23 @@ import (
 	"example.com/levee/internal/shard/standby"
 )
 
-// All of a simulation's standbys share one machine.
+// All of a simulation's standbys share one machine, and so one part.
 
 // turn is one standby's way to the turns at waking.
 type turn struct{ host *controlHost }
 
 func (t turn) Take() bool {
-	s := t.host.sim
-	if len(s.waking) == standby.TurnsAtOnce {
+	p := t.host.part
+	if len(p.waking) == standby.TurnsAtOnce {
 		return false
 	}
-	s.waking = append(s.waking, t.host)
+	p.waking = append(p.waking, t.host)
 	return true
 }
 
 func (t turn) Give() {
-	s := t.host.sim
-	s.waking = slices.DeleteFunc(s.waking, func(h *controlHost) bool { return h == t.host })
+	p := t.host.part
+	p.waking = slices.DeleteFunc(p.waking, func(h *controlHost) bool { return h == t.host })
 }
 
 // dialStandbys has a storage node keep links with just these.

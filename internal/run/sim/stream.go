@@ -145,17 +145,24 @@ func (st *streamClient) hear(h *controlHost, news []query.News) {
 	// This runs under the node's lock, so the ledger is read afterwards.
 	h.later(0, h.life, func() {
 		h.doOn(queryThread, func() {
-			if st.connection != c || !c.alive() {
-				return
-			}
-			news, late := unread.Read(c.query, h.time(), h.control.Known)
-			for _, change := range []*api.Change{c.feed.HearLate(late), c.feed.Hear(news)} {
-				if change != nil {
-					st.receive(loadgen.Streamed{Event: api.Event{Change: change}})
-				}
+			if st.connection == c {
+				news, late := unread.Read(c.query, h.time(), h.control.Known)
+				h.tell(func() { st.push(c, news, late) })
 			}
 		})
 	})
+}
+
+// push gives a connection's feed what one of its sources has read.
+func (st *streamClient) push(c *connection, news api.Entries, late query.Late) {
+	if st.connection != c || !c.alive() {
+		return
+	}
+	for _, change := range []*api.Change{c.feed.HearLate(late), c.feed.Hear(news)} {
+		if change != nil {
+			st.receive(loadgen.Streamed{Event: api.Event{Change: change}})
+		}
+	}
 }
 
 func (st *streamClient) receive(e loadgen.Streamed) {
@@ -167,5 +174,5 @@ func (st *streamClient) receive(e loadgen.Streamed) {
 	if st.sim.options.Streamed != nil {
 		st.sim.options.Streamed(&e)
 	}
-	st.sim.checker.Streamed(&e)
+	st.sim.judge(func() { st.sim.checker.Streamed(&e) })
 }

@@ -18,17 +18,15 @@ type streamRound struct {
 	plain *api.Answer
 }
 
-// notePlain keeps for a while the plain answer that goes with a shard's reply to a round, if there is one.
+// notePlain keeps for a while the plain answer that goes with a shard's reply to a round.
 func (s *Simulation) notePlain(reply []byte, plain *api.Answer) {
-	if plain != nil {
-		key := string(reply)
-		s.plains[key] = plain
-		s.after(time.Minute, func() {
-			if s.plains[key] == plain {
-				delete(s.plains, key)
-			}
-		})
-	}
+	key := string(reply)
+	s.plains[key] = plain
+	s.after(time.Minute, func() {
+		if s.plains[key] == plain {
+			delete(s.plains, key)
+		}
+	})
 }
 
 // concludeRound puts back the sheets that the shards have left out, if the exchange is a round.
@@ -38,12 +36,16 @@ func (x *exchange) concludeRound() {
 	}
 	var err error
 	if x.Answer.Sheets, err = sheet.Restore(x.Answer.Sheets, x.round.held); err != nil {
-		x.sim.fail(err)
+		x.entry.fail(err)
 	}
 	if x.Answer.GapSheets, err = sheet.RestoreGaps(x.Answer.GapSheets, x.round.heldGaps); err != nil {
-		x.sim.fail(err)
+		x.entry.fail(err)
 	}
-	if x.sim.options.Labelled == nil {
+}
+
+// concludePlain gives a round its plain answer, if the simulation wants that.
+func (x *exchange) concludePlain() {
+	if x.round == nil || x.sim.options.Labelled == nil {
 		return
 	}
 	if x.result != nil {

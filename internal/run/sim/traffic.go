@@ -58,7 +58,8 @@ func (s *Simulation) watchLinks() {
 			longest = max(longest, sending[n])
 		}
 		if longest > observeEvery/2 {
-			s.checker.LinkFull(subregion, s.signed.ReplicasOf(s.signed.ShardOf(subregion)), s.now.Stamp(), min(longest, observeEvery))
+			replicas, now := s.signed.ReplicasOf(s.signed.ShardOf(subregion)), s.now.Stamp()
+			s.judge(func() { s.checker.LinkFull(subregion, replicas, now, min(longest, observeEvery)) })
 		}
 	}
 }

@@ -21,9 +21,14 @@ type trunk struct {
 	far    *controlHost
 	life   int
 	outlet *outlet.Outlet
-	// downAt and upAt are when the last message arrives each way.
-	downAt, upAt roster.Time
-	// spoiled is set once a message has been lost, so that no later one may arrive.
+	// down belongs to the part of the control process, and up to that of the front.
+	down, up trunkWay
+}
+
+type trunkWay struct {
+	// arrivesAt is when the last message does.
+	arrivesAt roster.Time
+	// spoiled is set once a message has been lost, either way, so that no later one may arrive.
 	spoiled bool
 }
 
@@ -35,13 +40,17 @@ func (f *front) Send(control int, m *message.Down) {
 		t = &trunk{front: f, far: far, life: far.life}
 		t.outlet = outlet.New(t)
 		f.trunks[control] = t
-		if far.running {
-			far.trunks = append(far.trunks, t)
-		}
+		f.hand(far.part, func() {
+			if t.farEndLives() {
+				far.trunks = append(far.trunks, t)
+			} else if far.life != t.life && !far.unplugged { // it has died in this window
+				t.breakUp(far.process)
+			}
+		})
 	}
-	t.carry(f.process, t.far.process, &t.downAt, m, func() {
+	t.carry(f.process, t.far.process, &t.down, m, func() {
 		if !t.farEndLives() {
-			t.breakUp()
+			t.breakUp(t.far.process)
 			return
 		}
 		t.far.doOn(peersThread, func() {
@@ -55,8 +64,8 @@ func (f *front) Send(control int, m *message.Down) {
 func (f *front) HangUp(control int) {
 	if t := f.trunks[control]; t != nil {
 		delete(f.trunks, control)
-		t.spoiled = true
-		t.far.forgetTrunk(t)
+		t.spoil(f.process)
+		f.hand(t.far.part, func() { t.far.forgetTrunk(t) })
 	}
 }
 
@@ -65,38 +74,45 @@ func (t *trunk) farEndLives() bool { return t.far.running && t.far.life == t.lif
 func (t *trunk) isInUse() bool { return t.front.trunks[t.far.addr.Index] == t }
 
 // carry calls arrive when a message has crossed. A cut loses it unnoticed, and a full line breaks the link.
-func (t *trunk) carry(from, to *process, last *roster.Time, m any, arrive func()) {
-	s, delay := from.sim, time.Duration(0)
+func (t *trunk) carry(from, to *process, way *trunkWay, m any, arrive func()) {
 	from.charge(priceOfPacket)
+	var transit time.Duration
 	if from != to {
-		delay = minDelay + time.Duration(s.trunkRandom.Int64N(int64(delaySpread)))
-		for _, h := range from.hopsTo(to, make([]hop, 0, 3)) {
-			took, crosses := h.Stream(s.now, h.way, len(codec.Encode(m)))
-			if delay += took; !crosses {
-				s.after(0, t.breakUp)
-				return
-			}
-		}
+		transit = minDelay + time.Duration(from.trunkRandom.Int64N(int64(delaySpread)))
 	}
-	*last = max(*last, s.now.Add(delay))
-	s.at(*last, func() {
-		switch {
-		case from != to && (from.cutFrom(to) || from.unplugged || to.unplugged):
-			t.spoiled = true
-		case t.spoiled: // the first packet after a cut shows that the link has broken
-			t.breakUp()
-		default:
-			arrive()
+	from.cross(to, load{encode: func() []byte { return codec.Encode(m) }}, func(delay time.Duration, crosses bool) {
+		if !crosses {
+			to.after(0, func() { t.breakUp(to) })
+			return
 		}
+		way.arrivesAt = max(way.arrivesAt, to.now.Add(delay+transit))
+		to.at(way.arrivesAt, func() {
+			switch {
+			case from != to && (from.cutFrom(to) || from.unplugged || to.unplugged):
+				t.spoil(to)
+			case way.spoiled: // the first packet after a cut shows that the link has broken
+				t.breakUp(to)
+			default:
+				arrive()
+			}
+		})
 	})
 }
 
-// breakUp tells the front that the link has broken.
-func (t *trunk) breakUp() {
-	t.spoiled = true
-	t.toFront(func() {
-		t.front.HangUp(t.far.addr.Index)
-		t.front.fan.Disconnected(t.front.sim.steady(), t.far.addr.Index)
+// spoil is called in the part of one of the link's two processes.
+func (t *trunk) spoil(at *process) {
+	at.hand(t.far.part, func() { t.down.spoiled = true })
+	at.hand(t.front.part, func() { t.up.spoiled = true })
+}
+
+// breakUp is spoil, and tells the front that the link has broken.
+func (t *trunk) breakUp(at *process) {
+	t.spoil(at)
+	at.hand(t.front.part, func() {
+		t.toFront(func() {
+			t.front.HangUp(t.far.addr.Index)
+			t.front.fan.Disconnected(t.front.steady(), t.far.addr.Index)
+		})
 	})
 }
 
@@ -116,8 +132,8 @@ func (t *trunk) toFront(work func()) {
 // Send implements outlet.Host.
 func (t *trunk) Send(m *message.Up) {
 	f := t.front
-	t.carry(t.far.process, f.process, &t.upAt, m, func() {
-		t.toFront(func() { f.fan.Receive(f.sim.steady(), t.far.addr.Index, m) })
+	t.carry(t.far.process, f.process, &t.up, m, func() {
+		t.toFront(func() { f.fan.Receive(f.steady(), t.far.addr.Index, m) })
 	})
 }
 
@@ -143,7 +159,7 @@ func (t *trunk) answer(question *message.Question) *api.Problem {
 	h := t.far
 	var q join.Share // an offer's query reads as one too
 	if err := codec.DecodeOwn(question.Body, &q); err != nil {
-		h.sim.fail(errors.Join(errors.New("a question cannot be read"), err))
+		h.fail(errors.Join(errors.New("a question cannot be read"), err))
 	}
 	switch q.Delay(question.Waited); {
 	case !h.serving() || !h.owns(q.Subregions):
@@ -163,7 +179,9 @@ func (t *trunk) answer(question *message.Question) *api.Problem {
 		head.Rank, head.Doubts = verdict.Rank, verdict.Doubts
 		query.Abridge(h.plan, &q.Query, a)
 		body := join.AppendPacked(nil, a, nil)
-		h.sim.notePlain(body, plain)
+		if plain != nil {
+			h.tell(func() { h.sim.notePlain(body, plain) })
+		}
 		t.outlet.Reply(head, body)
 	})
 	return nil

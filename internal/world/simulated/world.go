@@ -5,6 +5,8 @@
 package simulated
 
 import (
+	"sync"
+
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/transceiver"
@@ -27,6 +29,7 @@ type World struct {
 	seed      uint64
 	flashSize int
 	radio     radiosim.Config
+	loadTrace func() (*radiosim.Trace, error)
 	truth     truth.Sink
 	adversary *attack.Adversary
 	// timeline is the scenario's faults as single steps.
@@ -42,11 +45,20 @@ func New(sc *scenario.Scenario, plan *roster.Plan, sink truth.Sink) (*World, err
 		return nil, err
 	}
 	w := &World{Plan: plan, Field: f, present: sc.Present(plan), seed: sc.Seed, flashSize: sc.Layout.FlashKB << 10, radio: sc.Radio, truth: sink, timeline: sc.Timeline(plan), replays: len(sc.Values.Replays) > 0}
+	w.loadTrace = sync.OnceValues(func() (*radiosim.Trace, error) { return radiosim.LoadTrace(w.radio.Trace) })
 	w.adversary = attack.New(attack.World{
 		Plan: plan, Seed: sc.Seed, Attacks: sc.Attacks(plan), Locate: f.Locate, ReportLoss: sc.Radio.ReportLoss, Truth: sink,
 		Measure: func(s roster.Slot) (roster.Value, bool) { return f.Sensor(s.Sensor).Measure(s.Period) },
 	})
 	return w, nil
+}
+
+// Apart returns the same world as another process has it: with attackers of its own, and its own sink.
+func (w *World) Apart(sink truth.Sink) *World {
+	apart, known := *w, w.adversary.World
+	known.Truth = sink
+	apart.truth, apart.adversary = sink, attack.New(known)
+	return &apart
 }
 
 // Medium returns the options of one radio. Given the Authority's keys, which
@@ -61,8 +73,6 @@ func (w *World) Medium(authority *keys.Authority) (radiosim.Options, error) {
 		o.Tap = newTap(w.Plan, *authority, w.truth).frame
 	}
 	var err error
-	if w.radio.Trace != "" {
-		o.Trace, err = radiosim.LoadTrace(w.radio.Trace)
-	}
+	o.Trace, err = w.loadTrace()
 	return o, err
 }
