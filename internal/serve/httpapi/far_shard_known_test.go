@@ -3,36 +3,12 @@ package httpapi
 import (
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"testing"
 	"time"
 
 	"example.com/levee/api"
-	"example.com/levee/client"
 	"example.com/levee/internal/platform/known"
 )
-
-func TestKnownIssueARestartForgetsTheOpenAlarmsOfADeadShard(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, settled)
-	inBackground(t, w.servers[0].watchControls)
-	w.dead[6].Store(true)
-	down := func(a api.Alarm) bool {
-		return a.Kind == api.NodeDown && a.Closed == nil && slices.Contains(a.Subregions, 6)
-	}
-	w.eventually("control 0 has heard of it", func() bool {
-		return slices.ContainsFunc(w.servers[0].lastOpen.all()[1].matching(alarmsQuery{}), func(e alarmEntry) bool { return down(*e.Alarm) })
-	})
-	w.kill(2)
-	w.kill(3)
-	restarted := httptest.NewServer(must(New(w.servers[0].Options)))
-	defer restarted.Close()
-	list := must(must(client.New(client.Config{Servers: []string{restarted.URL}, Token: operatorToken})).Alarms(t.Context()))
-	if !slices.Equal(list.Unreachable, api.Span(4, 7)) {
-		t.Errorf("it may lack %v", list.Unreachable)
-	}
-	known.IssueIf(t, !slices.ContainsFunc(list.Alarms, down), "the list lacks an alarm that is open")
-}
 
 func TestKnownIssueAProxyKeepsTheAnswerOfAProcessThatReachesNoOther(t *testing.T) {
 	t.Parallel()

@@ -59,8 +59,8 @@ func (o openAlarms) matching(q alarmsQuery) (found []alarmEntry) {
 
 // followOpenAlarms keeps asking the shards that the server watches, until ctx ends.
 func (s *Server) followOpenAlarms(ctx context.Context) {
-	for {
-		s.askForOpenAlarms(ctx)
+	for recalled := map[recallSource]bool{}; ; {
+		s.askForOpenAlarms(ctx, recalled)
 		select {
 		case <-ctx.Done():
 			return
@@ -69,8 +69,8 @@ func (s *Server) followOpenAlarms(ctx context.Context) {
 	}
 }
 
-func (s *Server) askForOpenAlarms(ctx context.Context) {
-	var watched []int
+func (s *Server) askForOpenAlarms(ctx context.Context, recalled map[recallSource]bool) {
+	var watched, neverHeard []int
 	for shard := range s.Plan.Shards() {
 		if shard != s.shard && s.peers.Watches(shard) {
 			watched = append(watched, s.subregionsOf(shard)[0])
@@ -84,6 +84,9 @@ func (s *Server) askForOpenAlarms(ctx context.Context) {
 		return alarmsQuery{Page: new(api.Page), Had: before[s.Plan.ShardOf(first[0])].stamp}
 	}) {
 		if sh.err != nil || !before[sh.Shard].fillIn(sh.out.Entries) {
+			if before[sh.Shard].stamp == (indexStamp{}) {
+				neverHeard = append(neverHeard, sh.Shard)
+			}
 			continue
 		}
 		open := openAlarms{sh.out.Stamp, map[string]alarmEntry{}}
@@ -98,6 +101,7 @@ func (s *Server) askForOpenAlarms(ctx context.Context) {
 		}
 		known[sh.Shard] = open
 	}
+	s.recall(c, neverHeard, known, recalled)
 	s.lastOpen.byShard.Store(&known)
 }
 

@@ -35,6 +35,26 @@ func TestAnAlarmOutlastsItsShardThoughNobodyHadAskedForIt(t *testing.T) {
 	}
 }
 
+func TestAServerThatStartsWhileAShardIsDeadListsItsOpenAlarms(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	inBackground(t, w.servers[1].watchControls)
+	w.dead[6].Store(true)
+	down := func(a api.Alarm) bool {
+		return a.Kind == api.NodeDown && a.Closed == nil && slices.Contains(a.Subregions, 6)
+	}
+	w.eventually("control 1 has heard of it", func() bool {
+		return slices.ContainsFunc(w.servers[1].lastOpen.all()[1].matching(alarmsQuery{}), func(e alarmEntry) bool { return down(*e.Alarm) })
+	})
+	w.kill(2)
+	w.kill(3)
+	inBackground(t, w.servers[0].watchControls) // it has never asked that shard
+	w.eventually("control 0 lists it", func() bool {
+		list := must(w.client(0).Alarms(t.Context()))
+		return slices.ContainsFunc(list.Alarms, down) && slices.Equal(list.Unreachable, api.Span(4, 7))
+	})
+}
+
 // Its disk may be old or empty, and it cannot tell.
 func TestAProcessThatHasReachedNobodySaysThatItsListsMayBeShort(t *testing.T) {
 	t.Parallel()
