@@ -13,6 +13,8 @@ import (
 type view struct {
 	// records holds all that must never vanish once shown, by its description.
 	records map[string]*record
+	// elsewhere has when each control process last listed each open alarm about a process that lies in another shard.
+	elsewhere map[listedBy]api.Time
 	// looked is the time of the latest Observation.
 	looked api.Time
 	// behind has the faults that can have kept records from the processes that it was of.
@@ -29,7 +31,7 @@ func (j *judge) observe(o *loadgen.Observation) {
 	scope := o.Covers(len(j.history.subregions))
 	v := j.views[scope]
 	if v == nil {
-		v = &view{records: map[string]*record{}}
+		v = &view{records: map[string]*record{}, elsewhere: map[listedBy]api.Time{}}
 		j.views[scope] = v
 	}
 	at := o.At.Stamp()
@@ -44,6 +46,7 @@ func (j *judge) observe(o *loadgen.Observation) {
 	j.danger(o, scope)
 	j.silenceAlarms(o, scope)
 	j.kept(v.records, at, o)
+	j.keptWhileOpen(v, at, o)
 	v.looked = at
 	v.behind = slices.DeleteFunc(slices.Clone(j.history.controls), func(f *fault) bool {
 		return !j.history.serves(f, o.Control) || f.skews() || f.what == slowFault || !f.overlaps(interval{at - spreadTime, at})

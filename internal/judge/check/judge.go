@@ -24,6 +24,8 @@ type judge struct {
 	views map[roster.Span]*view
 	// aboutProcess has the kind of each alarm that was shown with no subregion, by id.
 	aboutProcess map[string]api.AlarmKind
+	// dropped has when a list of other subregions first left out each alarm about a process, which must have closed by then.
+	dropped map[string]api.Time
 	// alarmed holds the moment at which each subregion's first misbehaviour alarm appeared.
 	alarmed map[int]interval
 	// framed holds the honest nodes that have been called proven cheats.
@@ -40,7 +42,7 @@ type judge struct {
 func newJudge(h *history) *judge {
 	return &judge{
 		history: h, verdict: newVerdict(), sums: map[string]*streamSum{}, views: map[roster.Span]*view{}, poorSpells: map[*fault]siteTally{},
-		aboutProcess: map[string]api.AlarmKind{}, alarmed: map[int]interval{}, framed: map[string]bool{}, accused: map[string]bool{},
+		aboutProcess: map[string]api.AlarmKind{}, dropped: map[string]api.Time{}, alarmed: map[int]interval{}, framed: map[string]bool{}, accused: map[string]bool{},
 		dangers: dangers{placed: map[int][]*api.Rule{}, judged: map[any]bool{}, owed: map[dangerDue]api.Time{}, placesTried: map[dangerDue]api.Time{},
 			listed: map[listedBy]*api.Alarm{}, past: map[dangerDue]*hindsight{}},
 		silences: silences{judged: map[alarmPlace]bool{}, inSight: map[nodeView]api.Time{}},

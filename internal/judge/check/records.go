@@ -126,6 +126,39 @@ func (j *judge) liesElsewhere(o *loadgen.Observation, alarm *api.Alarm) bool {
 	return j.history.options.Sharded && named && o.Stretch != nil && !o.Stretch.Contains(home)
 }
 
+// keptWhileOpen checks that a list drops an alarm which lies elsewhere only once that has closed. Any later list can show that it had not.
+func (j *judge) keptWhileOpen(v *view, at api.Time, o *loadgen.Observation) {
+	listed := map[string]bool{}
+	for i := range o.Alarms {
+		a, openUntil := &o.Alarms[i], at
+		if a.Closed != nil {
+			openUntil = *a.Closed
+		}
+		for _, id := range append([]string{a.ID}, a.Includes...) {
+			home, _ := api.SubregionOfAlarm(id)
+			if dropped, was := j.dropped[id]; was && dropped < openUntil-spreadTime && j.history.spreads(home, openUntil, true) {
+				j.breach(recordsAreKept, at, "a list left out alarm %s at %v, which was still open at %v", id, dropped, openUntil)
+				delete(j.dropped, id)
+			}
+			listed[id] = true
+		}
+		if len(covered(a)) == 0 && j.liesElsewhere(o, a) {
+			v.elsewhere[listedBy{o.Control, a.ID}] = at
+			delete(j.dropped, a.ID) // the replica that it last asked had yet to read the record
+		}
+	}
+	for key, last := range v.elsewhere {
+		if key.control != o.Control || listed[key.id] {
+			continue
+		}
+		// A process that has restarted may not have heard of it again.
+		if _, was := j.dropped[key.id]; !was && !j.history.restarted(o.Control, interval{last - spreadTime, at}) {
+			j.dropped[key.id] = at
+		}
+		delete(v.elsewhere, key)
+	}
+}
+
 func actionText(a api.Action) string {
 	return fmt.Sprintf("the %s of %s at %v", a.What, a.Subject, a.At)
 }

@@ -95,3 +95,24 @@ func TestAListOfSomeSubregionsMayDropOnlyAnotherShardsAlarmAboutAProcess(t *test
 		}
 	}
 }
+
+func TestAListMayDropAnotherShardsAlarmOnlyOnceItHasClosed(t *testing.T) {
+	for name, tc := range map[string]struct {
+		closed *api.Time
+		broken int
+	}{
+		"it had closed":    {new(start + 2*minute), 0},
+		"it closed later":  {new(start + 3*minute), 1},
+		"it is still open": {nil, 1},
+	} {
+		w, down := new(world), api.Alarm{ID: "control-down-6-1799122825", Kind: api.ControlDown}
+		w.observe(start+minute, []api.Alarm{down})
+		w.observe(start+2*minute, nil)
+		down.Closed = tc.closed
+		w.observe(start+4*minute, []api.Alarm{down})
+		w.observations[0].Stretch, w.observations[1].Stretch = &roster.Span{Last: 3}, &roster.Span{Last: 3}
+		if r := w.checker(Options{Network: Network{Sharded: true}}).Result(); r.Broken[recordsAreKept] != tc.broken {
+			t.Errorf("%s: %s", name, r.Details())
+		}
+	}
+}
