@@ -11,6 +11,7 @@ import (
 // WatchReplicas must be called once a heartbeat. It takes over from those that are out, and ends the alarms of those that have been removed or sleep.
 func (w *Watcher) WatchReplicas() {
 	w.keepVigil()
+	w.endShift()
 	for _, index := range w.everServing() {
 		removed, other := w.offDuty(index), w.controls[index]
 		for _, sub := range w.layout.OwnedSubregions() {
@@ -31,7 +32,7 @@ func (w *Watcher) endAllOf(sub *watched.Subregion, control int) {
 		for _, f := range e.Standing {
 			// That a sleeping standby is down is for its replicas to say.
 			saidByOthers := w.plan.HasControl(control) && (f.Cause == process || strings.HasPrefix(f.Cause, process+" for "))
-			if f.Process == process && !saidByOthers || f.Kind == api.Disk && strings.HasSuffix(f.Cause, " at "+process) {
+			if f.Process == process && !saidByOthers && f.Cause != shiftCause || f.Kind == api.Disk && strings.HasSuffix(f.Cause, " at "+process) {
 				w.office.End(sub, f.Kind, f.Cause)
 			}
 		}

@@ -11,15 +11,22 @@ import (
 // shiftCause is that of the alarm which stands for as long as a shard is on its standby.
 const shiftCause = "standby in use"
 
-// WatchShift must be called once a heartbeat by a standby that is awake, with how many of its shard's replicas are well.
+// WatchShift must be called once a heartbeat by a standby that is awake, with those of its shard's replicas that are not well. It names the first.
 // That speaks for the alarm, above the news of single processes. It waits until the process has caught up, since an earlier start may have raised the alarm.
-func (w *Watcher) WatchShift(well int) {
-	if !w.process.Ready() || well == w.plan.Replicas {
+func (w *Watcher) WatchShift(unwell []int) {
+	if !w.process.Ready() || len(unwell) == 0 {
 		return
 	}
 	owned := w.layout.Owned
-	w.office.Raise(w.layout.Keeper(), alarm.Finding{Kind: api.ControlDown, Cause: shiftCause, Extent: alarm.Extent{Level: alarm.LevelDown}, Process: message.ControlAddr(w.index).String(),
+	w.office.Raise(w.layout.Keeper(), alarm.Finding{Kind: api.ControlDown, Cause: shiftCause, Extent: alarm.Extent{Level: alarm.LevelDown}, Process: message.ControlAddr(unwell[0]).String(),
 		Reason: fmt.Sprintf("Subregions %v have lost their replicas.%s", api.Span(owned.First, owned.Last), w.onStandby(w.index))})
+}
+
+// endShift ends that alarm once the standby sleeps or has been removed.
+func (w *Watcher) endShift() {
+	if standby, found := w.plan.StandbyOf(w.plan.Serves(w.index)); w.process.Ready() && (!found || w.offDuty(standby)) {
+		w.office.End(w.layout.Keeper(), api.ControlDown, shiftCause)
+	}
 }
 
 // onStandby returns a sentence to follow the news that a control process is out, if its shard is on its standby.

@@ -147,6 +147,9 @@ func TestAStandbySleepsAgainOnceTheReplicasHaveWhatItConfirmed(t *testing.T) {
 			acknowledged := r.acknowledgeFlood(2 * time.Minute)
 			saysSo := func(a api.Alarm) bool { return strings.Contains(a.Reason+a.Detail, "on its standby") }
 			r.await(2*time.Minute, "an alarm tells of the standby", func() bool { return slices.ContainsFunc(r.seen.Alarms, saysSo) })
+			if a := r.seen.Alarms[slices.IndexFunc(r.seen.Alarms, saysSo)]; slices.Contains(a.Processes, "control 7") || !slices.Contains(a.Processes, "control 2") {
+				t.Errorf("it is about %v, and not about the replicas", a.Processes)
+			}
 
 			r.runUntil(3*time.Minute + standby.Relief - time.Second)
 			if !r.awake(7)() {

@@ -202,14 +202,12 @@ func (n *Node) reviewShift() {
 	n.recordWaking()
 	d.recorded = d.recorded || d.waking != nil && d.shift.OutlastsItsWord(now) && n.onMostStorage(d.waking)
 
-	well := 0
-	for _, p := range n.peers.heardWithin(steady.Lapse) {
-		if p.last.Relieves {
-			well++
-		}
-	}
-	d.shift.Review(now, n.Ready(), well == n.Plan.Replicas)
-	n.watcher.WatchShift(well)
+	heard := n.peers.heardWithin(steady.Lapse)
+	unwell := slices.DeleteFunc(slices.Clone(n.Plan.ReplicasOf(n.Plan.Serves(n.Index))), func(index int) bool {
+		return slices.ContainsFunc(heard, func(p *peer) bool { return p.addr.Index == index && p.last.Relieves })
+	})
+	d.shift.Review(now, n.Ready(), len(unwell) == 0)
+	n.watcher.WatchShift(unwell)
 	d.needsSegments = !d.shift.ReadsHistory(now) && slices.ContainsFunc(n.layout.ownedSubregions(), func(sub *subregion) bool {
 		_, until := n.history.Unread(sub.view)
 		return until > n.clock.Date().Add(-recentPast)
