@@ -3,6 +3,7 @@ package cell
 import (
 	"iter"
 	"slices"
+	"strings"
 )
 
 // Step is how bad a cell is. What it counts depends on the trouble.
@@ -31,10 +32,7 @@ func (s Steps) letter(place int) byte {
 }
 
 func (s Steps) padded(length int) Steps {
-	for len(s) < length {
-		s += Steps(rune(closed))
-	}
-	return s
+	return s + Steps(strings.Repeat(string(closed), max(0, length-len(s))))
 }
 
 // At returns one cell's step, and whether it is open.
@@ -58,8 +56,12 @@ func (s Steps) Any() bool { return s.Passes("") }
 
 // With returns the steps with one cell open, and at least at some step.
 func (s Steps) With(place int, step Step) Steps {
+	letter := byte('0' + min(max(0, step), highestStep))
+	if letter <= s.letter(place) {
+		return s
+	}
 	letters := []byte(s.padded(place + 1))
-	letters[place] = max(letters[place], byte('0'+min(max(0, step), highestStep)))
+	letters[place] = letter
 	return Steps(letters)
 }
 
@@ -105,10 +107,14 @@ func (s Steps) Within(o Steps) Steps {
 	return Steps(letters)
 }
 
+// OpenAllAlong reports whether every cell along the subregion is open.
+func (s Steps) OpenAllAlong() bool {
+	return len(s) > 1+Whole && !strings.ContainsRune(string(s[1+Whole:]), closed)
+}
+
 // Explains reports whether the cell for the whole subregion says no more than those along it: they are all open, and one is at its step.
 func (s Steps) Explains() bool {
-	along := []byte(s[min(len(s), 1+Whole):])
-	return len(along) > 0 && slices.Min(along) != closed && slices.Max(along) >= s[Whole]
+	return s.OpenAllAlong() && slices.Max([]byte(s[1+Whole:])) >= s[Whole]
 }
 
 // Without returns the steps with one cell closed.

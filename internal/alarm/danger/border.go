@@ -132,10 +132,16 @@ func (r *Rule) coveredBy(o *Rule) bool {
 }
 
 // fromBorder returns the count of the n cells nearest to one border, for each n up to the rule's length.
+// It is small enough to be inlined, so the counts for a usual length stay on the caller's stack.
 func (r *Rule) fromBorder(t *Tally, side int) []count {
-	nearest := make([]count, r.cells+1)
-	for n := range r.cells {
-		nearest[n+1] = nearest[n].plus(t.cell(depthOf(n, side)))
+	const usualLength = 32
+	return t.appendFromBorder(make([]count, 1, usualLength), r.cells, side)
+}
+
+// appendFromBorder takes the count of no cells, and appends those of the nearest one, two and so on.
+func (t *Tally) appendFromBorder(nearest []count, most, side int) []count {
+	for n := range most {
+		nearest = append(nearest, nearest[n].plus(t.cell(depthOf(n, side))))
 	}
 	return nearest
 }

@@ -83,10 +83,11 @@ const lesserPart = 3
 
 // crowded returns the cells that have their part of the readings beyond the limit.
 func (r *Rule) crowded(scale Scale, t *Tally) cell.Steps {
-	beyond := make([]int32, 1+scale.cells)
+	var room [1 + roster.MaxCells]int32
+	beyond := room[:1+scale.cells]
 	beyond[cell.Whole] = t.unplaced.beyond
-	for x := range t.placed {
-		beyond[scale.placeOf(x)] += t.placed[x].beyond
+	for place := 1; place <= scale.cells; place++ {
+		beyond[place] = t.between(scale.firstIn(place), scale.firstIn(place+1)).beyond
 	}
 	opens, most := cell.None(scale.cells), slices.Max(beyond)
 	for place, n := range beyond {

@@ -50,9 +50,10 @@ func (j *dangerJudge) judgePresent(p present) {
 		clear(j.briefOf(s).calmSince)
 	}
 	for _, r := range gravestFirst(inForce) {
-		if every := j.beatsApart(s, r); every == 1 {
+		switch every, long := j.beatsApart(s, r), l; {
+		case every == 1 && (l.due || !j.canOpenNothing(s, r)):
 			j.judge(j.where(l, r), r)
-		} else if long := l; j.longWindowDue(l, r, p.turns, every) {
+		case every > 1 && j.longWindowDue(l, r, p.turns, every):
 			long.due = true
 			j.judge(j.where(long, r), r)
 		}
@@ -66,6 +67,13 @@ func (j *dangerJudge) judgePresent(p present) {
 		}
 	}
 	j.closeCalmCells(l, p.turns)
+}
+
+// canOpenNothing reports whether all of a subregion's cells are open at a rule's class and level, and no rule there is about to end.
+// Only their steps can then rise, and those wait for their turn. So a flood's late readings are read every few seconds, and not every second.
+func (j *dangerJudge) canOpenNothing(s int, r *danger.Rule) bool {
+	open := j.openDanger(s)
+	return open != nil && len(j.briefOf(s).calmSince) == 0 && open.OpenCells(r.Class(), levelOf(r)).OpenAllAlong()
 }
 
 // beatsApart returns how many heartbeats apart a rule's whole window is read.
