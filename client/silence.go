@@ -86,7 +86,7 @@ func (r *race) noteLaggards() {
 // If it has been round in vain before, it waits to know of all, so that a distant one gets its turn.
 func (f *follower) awaitOther(ctx context.Context, degraded *server, keepShard, all bool) bool {
 	for pause := time.Millisecond; ; pause = min(2*pause, scoutPoll) {
-		others := f.client.forReading(f.subregions)
+		others, wait := f.client.forReading(f.subregions), pause
 		others = slices.DeleteFunc(others[:min(len(others), f.client.fleet.Load().near())], func(s *server) bool {
 			return s == degraded || keepShard && s.shard != degraded.shard
 		})
@@ -97,14 +97,31 @@ func (f *follower) awaitOther(ctx context.Context, degraded *server, keepShard, 
 		}
 		unheard := func(s *server) bool { return since(&s.heardAt) > recheckEvery }
 		if others = slices.DeleteFunc(others, (*server).silent); len(others) > 0 && !unheard(others[0]) && (!all || !slices.ContainsFunc(others, unheard)) {
-			return true
+			if degraded.shard != noShard || others[0].shard != noShard || f.hasItBetter(ctx, others[0]) {
+				return true
+			}
+			wait = degradedStay
 		}
 		select {
 		case <-ctx.Done():
 			return false
-		case <-time.After(pause):
+		case <-time.After(wait):
 		}
 	}
+}
+
+// hasItBetter reports whether a gateway has a sound answer about the stream's subregions. All gateways ask the same shards,
+// so one shard's trouble mostly degrades them alike. To find that out by moving would cost a first answer, and no row comes meanwhile.
+func (f *follower) hasItBetter(ctx context.Context, gateway *server) bool {
+	ctx, cancel := context.WithTimeout(ctx, longestQuiet)
+	defer cancel()
+	q := api.Query{Kind: "pressure", Subregions: f.subregions, Last: time.Second}
+	resp, err := f.client.send(ctx, gateway.base, request{method: http.MethodHead, path: "/v1/overview?" + q.Values().Encode()})
+	if err != nil {
+		return false
+	}
+	defer resp.Body.Close()
+	return resp.StatusCode == http.StatusOK && resp.Header.Get(api.DegradedHeader) == ""
 }
 
 // passesOver reports whether a stream that has just had labels leaves a server to a later round.

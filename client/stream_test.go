@@ -153,3 +153,42 @@ func TestAStreamWhoseFirstTryFailsHasMissedItsStart(t *testing.T) {
 	}
 	t.Error("the stream ended without a label")
 }
+
+func TestAStreamLeavesADegradedGatewayOnlyForOneThatHasItBetter(t *testing.T) {
+	t.Parallel()
+	var otherIsSound atomic.Bool
+	var streams, asked atomic.Int32
+	gateway := func() string {
+		s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch r.URL.Path {
+			case "/v1/overview":
+				if !otherIsSound.Load() {
+					w.Header().Set(api.DegradedHeader, "true")
+				}
+				asked.Add(1)
+			case "/v1/readings/stream":
+				streams.Add(1)
+				for fmt.Fprint(w, answerEvent); r.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+					fmt.Fprintf(w, "event: label\ndata: {\"label\":\"unavailable\",\"asked\":%q,\"degraded\":true,\"doubts\":%d}\n\n", api.TimeOf(time.Now()), api.Severed)
+					_ = http.NewResponseController(w).Flush()
+				}
+			}
+		}))
+		t.Cleanup(s.Close)
+		return s.URL
+	}
+	c, err := client.New(client.Config{Servers: []string{streamer(t, "", false), streamer(t, "", false)}, Gateways: []string{gateway(), gateway()}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for range c.Events(t.Context(), api.StreamQuery{}) {
+		if streams.Load() > 1 {
+			break
+		}
+		otherIsSound.Store(asked.Load() > 0)
+	}
+	if asked.Load() < 2 {
+		t.Error("it has moved to a gateway that was degraded alike")
+	}
+}

@@ -454,3 +454,50 @@ func TestOnlyAWatchedShardKeepsItsLinksOnceNobodyAsksIt(t *testing.T) {
 		t.Errorf("asked again, the outcome is %d", reply.Outcome)
 	}
 }
+
+func TestARequestWithALimitEndsByThenWithTheRepliesThatHaveCome(t *testing.T) {
+	const limit = time.Second
+	for name, spoil := range map[string]func(*process){
+		"slow to answer":  func(p *process) { p.work = time.Minute },
+		"slow to send it": func(p *process) { p.padding, p.trip = 100*message.Window, 50*time.Millisecond },
+	} {
+		r := newRig(2)
+		spoil(r.processes[2])
+		spoil(r.processes[3])
+		request := requestFor(0, 1)
+		request.Patience, request.Limit = time.Hour, limit
+		a := r.begin(request)
+		r.run(limit + beat)
+		if a.Result == nil || a.Replies[0].Outcome != Answered || a.Replies[1].Outcome != Late {
+			t.Errorf("%s: the result is %+v", name, a.Result)
+		}
+	}
+}
+
+func TestAStreamsSourceIsLeftOnlyForABetterOne(t *testing.T) {
+	slow := func(p *process) { p.pulse.Backlog = 2 * time.Second }
+	well := func(*process) {}
+	for name, tc := range map[string]struct {
+		source, twin func(*process)
+		leaves       bool
+	}{
+		"both are well":       {well, well, false},
+		"both are overloaded": {slow, slow, false},
+		"it is overloaded":    {slow, well, true},
+		"it hangs":            {func(p *process) { p.hung = true }, well, true},
+		"it is cut off":       {func(p *process) { p.pulse.Rank = message.CutOff }, slow, true},
+		"the twin is dead":    {slow, func(p *process) { p.dead = true }, false},
+		"the twin sleeps":     {slow, func(p *process) { p.pulse.Rank = message.Asleep }, false},
+	} {
+		r := warmRig()
+		tc.source(r.processes[0])
+		tc.twin(r.processes[1])
+		r.run(3 * time.Second)
+		if r.core.HasBetterSource(r.now, 0, 0) != tc.leaves || (r.core.Source(r.now, 0, -1) == 1) != tc.leaves {
+			t.Errorf("%s: the source is %d", name, r.core.Source(r.now, 0, -1))
+		}
+	}
+	if r := warmRig(); r.core.Source(r.now, 0, 0) != 1 || r.core.Source(r.now, 0, 1) != 0 {
+		t.Error("after a break it goes back to the same replica")
+	}
+}

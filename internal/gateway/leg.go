@@ -125,8 +125,12 @@ func (l *leg) roundTrip() (longest time.Duration) {
 	return longest
 }
 
-// isOverdue reports whether the leg has waited for long enough. A reply that has begun to arrive is waited for, for as long as its replica is heard.
+// isOverdue reports whether the leg has waited for long enough. A reply that has begun to arrive is waited for, for as long as
+// its replica is heard, unless the request has a limit.
 func (c *Core) isOverdue(now steady.Time, l *leg) bool {
+	if limit := l.flight.request.Limit; limit > 0 && len(l.attempts) > 0 && now.Sub(l.flight.sentAt) >= limit {
+		return true
+	}
 	if len(l.attempts) == 0 || slices.ContainsFunc(l.attempts, func(a *attempt) bool { return a.head != nil }) {
 		return false
 	}
@@ -267,16 +271,22 @@ func (c *Core) settle(now steady.Time, l *leg) {
 	}
 	l.settled = true
 	l.reply.RoundTrip, l.reply.Took = l.roundTrip(), now.Sub(l.flight.sentAt)
-	awake := 0
+	awake, inTouch := 0, 0
 	for _, r := range l.replicas {
 		if r.pulse.Rank != message.Asleep {
 			awake++
+		}
+		if r.pulse.Rank != message.Asleep && r.contact == answering {
+			inTouch++
 		}
 		if r.contact == answering && r.pulse.Load == message.Overloaded {
 			l.reply.Overloaded = true
 		}
 	}
 	l.reply.MissedReplica = l.reply.Outcome == Answered && l.reply.Head.Rank >= message.Behind && l.answered < awake
+	if l.flight.request.Limit > 0 && inTouch == awake {
+		l.reply.MissedReplica = false // it was too slow, and would have been so for any other gateway
+	}
 	if l.flight.unsettled--; l.flight.unsettled == 0 {
 		c.land(now, l.flight)
 	}

@@ -17,6 +17,8 @@ type Request struct {
 	Shares []Share
 	// Patience is how long a shard may take to begin its reply. One that is long enough to wait for storage nodes grows by their round trips.
 	Patience time.Duration
+	// Limit, unless it is 0, is how long the request may take in all. A shard whose reply is not whole by then is Late.
+	Limit time.Duration
 	// Shape, unless it is empty, lets requests of the same shape and priority that wait together be sent as one: that with the latest Dated.
 	Shape string
 	Dated roster.Time

@@ -159,14 +159,18 @@ func (x *joining) share(subregions []int, room int) []byte {
 // add appends one shard's parts. unjoined is the length of its reply and of those that follow.
 func (x *joining) add(share query.ShardSplit, result *gateway.Result, reply *gateway.Reply, unjoined int64) error {
 	if reply.Outcome == gateway.Refused && reply.Problem.Type == api.TooManyProblem {
-		more, err := x.askForMore(share)
-		if err != nil {
-			return err
+		if room := x.limits.Answer - Entries(x.answer, x.rows); room > x.shareOfRoom(share.Subregions) {
+			more, err := x.askForMore(share, room)
+			if err != nil {
+				return err
+			}
+			reply = &more.Replies[0]
+		} else if x.Due == 0 {
+			return TooMany(x.limits.Answer)
 		}
-		reply = &more.Replies[0]
 	}
 	if reply.Outcome != gateway.Answered {
-		detail, err := Failure(result, reply, x.ShortOfCPU())
+		detail, err := x.failure(result, reply)
 		if err == nil {
 			share.Merge(x.answer, nil, detail)
 		}
@@ -178,12 +182,14 @@ func (x *joining) add(share query.ShardSplit, result *gateway.Result, reply *gat
 	if err := x.unpack(share, reply.Body); err != nil {
 		return fmt.Errorf("shard %d: %w", share.Shard, err)
 	}
-	// Gaps in sheets count too, since a stream's first answer lists them all.
-	if Entries(x.answer, x.rows)+x.answer.Unlisted.InSheets > x.limits.Answer {
+	if x.Due == 0 && listed(x.answer, x.rows) > x.limits.Answer {
 		return TooMany(x.limits.Answer)
 	}
 	return nil
 }
+
+// listed is Entries with the gaps in sheets, since a stream's first answer lists them all.
+func listed(a *api.Answer, rows *excerpt.List) int { return Entries(a, rows) + a.Unlisted.InSheets }
 
 // growth is about the most memory that a byte of a reply takes once it is unpacked.
 func (x *joining) growth() int64 {
@@ -193,13 +199,9 @@ func (x *joining) growth() int64 {
 	return 8
 }
 
-// askForMore asks a shard again that had too much for its share, if the answer has more room than that. A storm's gaps lie in a few
+// askForMore asks a shard again that had too much for its share, with all the room that the answer has. A storm's gaps lie in a few
 // shards. They are asked one at a time, so that no more than the room is ever unaccounted for.
-func (x *joining) askForMore(share query.ShardSplit) (*gateway.Result, error) {
-	room := x.limits.Answer - Entries(x.answer, x.rows)
-	if room <= x.shareOfRoom(share.Subregions) {
-		return nil, TooMany(x.limits.Answer)
-	}
+func (x *joining) askForMore(share query.ShardSplit, room int) (*gateway.Result, error) {
 	request := &gateway.Request{Kind: AnswerKind, Patience: x.Patience}
 	return x.ask(request, []query.ShardSplit{share}, func(subregions []int) []byte { return x.share(subregions, room) })
 }
@@ -221,6 +223,10 @@ func (x *joining) unpack(share query.ShardSplit, body []byte) error {
 	}
 	if !share.Matches(parts) {
 		share.Merge(x.answer, nil, "")
+		return nil
+	}
+	if x.Due != 0 && listed(x.answer, x.rows)+listed(parts, nil) > x.limits.Answer {
+		share.Merge(x.answer, nil, tooMuch)
 		return nil
 	}
 	if len(share.Subregions) == len(x.query.Subregions) {

@@ -6,6 +6,7 @@
 //   - It can only make a label worse, but for a silent slot that another shard has delivered: see query.Conclude.
 //   - A shard that gives no reply makes its own subregions unavailable, and no others.
 //   - Overload refuses the whole query and changes no label, unless it spans four shards or more and fewer than half have it.
+//     It never refuses an answer that is Due.
 //   - A query about all subregions is refused if a shard's plan has more of them than this process's.
 package join
 
@@ -45,11 +46,26 @@ type Joiner struct {
 	Client message.Client
 	// Patience is how long a shard may take to begin its reply.
 	Patience time.Duration
+	// Due, unless it is zero, is when the answer is wanted whatever the shards do. One that is late, is overloaded
+	// or has too much to list then costs only its own parts. It is for the rounds of a national stream: see IsNational.
+	Due roster.Time
+}
+
+// wide is the fewest shards of a query that loads them all alike.
+const wide = 4
+
+// IsNational reports whether a stream of some subregions, which are ascending, is about the whole levee or a wide part of it.
+func IsNational(plan *roster.Plan, subregions []int, now roster.Time) bool {
+	return len(subregions) >= plan.SubregionsAt(now) || len(query.Split(plan, subregions)) >= wide
 }
 
 // ask puts a question to the shards of some subregions. body returns it for one shard's.
 func (j *Joiner) ask(r *gateway.Request, shares []query.ShardSplit, body func(subregions []int) []byte) (*gateway.Result, error) {
 	r.Client = j.Client
+	if j.Due != 0 {
+		// A second round has some time even if a slow shard has used up the first's.
+		r.Limit, r.Shape = max(j.Due.Sub(j.Now()), j.Plan.Deadline/2), ""
+	}
 	for _, share := range shares {
 		r.Shares = append(r.Shares, gateway.Share{Shard: share.Shard, Body: body(share.Subregions)})
 	}
@@ -66,12 +82,29 @@ func (j *Joiner) checkPlan(q *query.Query, result *gateway.Result) error {
 	return nil
 }
 
+// These are details of a part's reason.
+const (
+	tooSlow = "they are too slow, or have too much to do"
+	tooMuch = "they have more gaps than a stream can list, so ask about fewer subregions"
+)
+
+// failure is Failure, which an answer that is Due has for no fault but the query's own.
+func (j *Joiner) failure(result *gateway.Result, reply *gateway.Reply) (detail string, err error) {
+	switch {
+	case j.Due == 0:
+	case reply.Outcome == gateway.Late, Overload(reply, false) != nil:
+		return tooSlow, nil
+	case reply.Outcome == gateway.Refused && reply.Problem.Type == api.TooManyProblem:
+		return tooMuch, nil
+	}
+	return Failure(result, reply, j.ShortOfCPU())
+}
+
 // Failure says why a shard has given no reply: in a detail for its parts' reason, or in an error that fails the whole request.
 //
 // A wide query loads all its shards alike. So if fewer than half of them are overloaded, the trouble is theirs, as when
 // their machines are starved or their links return. They then cost their own parts, as dead ones do, and hide no flood elsewhere.
 func Failure(result *gateway.Result, reply *gateway.Reply, shortOfCPU bool) (detail string, err error) {
-	const wide = 4 // shards
 	if refusal := Overload(reply, shortOfCPU); refusal != nil {
 		switch {
 		case len(result.Replies) < wide:
@@ -83,7 +116,7 @@ func Failure(result *gateway.Result, reply *gateway.Reply, shortOfCPU bool) (det
 		case halfOverloaded(result, shortOfCPU):
 			return "", refusal
 		}
-		return "they are too slow, or have too much to do", nil
+		return tooSlow, nil
 	}
 	switch {
 	case reply.Outcome != gateway.Refused:

@@ -3,6 +3,7 @@ package query
 import (
 	"iter"
 	"slices"
+	"sort"
 	"sync"
 
 	"example.com/levee/api"
@@ -84,22 +85,40 @@ func (s *standing) add(e api.Entries, after api.Time) *api.Change {
 
 // keepUnanswered takes over the rows of the shards that did not answer, for as long as they are in the window. They are
 // still authentic, and a shard that misses one round would otherwise cost every reader all its rows twice.
+//
+// Such a shard's news goes on, perhaps for minutes. It is put into the sheets, so that the list stays short and a round stays cheap.
 func (s *standing) keepUnanswered(before *standing) {
 	if !slices.ContainsFunc(s.Subregions, Unanswered) {
 		return
 	}
 	var sheets []sheet.Sheet
-	unanswered := map[int]bool{}
+	var stillListed []api.Reading
 	for _, p := range s.Subregions {
-		if unanswered[p.Subregion] = Unanswered(p); !Unanswered(p) {
+		if !Unanswered(p) {
 			sheets = append(sheets, sheet.Within(s.cursor.Sheets, p.Subregion, p.Subregion)...)
-		} else if kept := sheet.Within(before.cursor.Sheets, p.Subregion, p.Subregion); len(kept) > 0 {
-			sheets = sheet.Since(sheets, kept, s.cursor.Plan.PeriodAt(Instant(s.From)))
+			continue
 		}
+		kept, news := sheet.Within(before.cursor.Sheets, p.Subregion, p.Subregion), listedAfter(before.Readings, p.Subregion, s.From)
+		if s.cursor.Choice == nil { // it has no sheets
+			stillListed = append(stillListed, news...)
+			continue
+		}
+		ahead := listedAfter(news, p.Subregion, s.cursor.To)
+		kept = sheet.Since(nil, kept, s.cursor.Plan.PeriodAt(Instant(s.From)))
+		sheets = sheet.Add(sheets, kept, news[:len(news)-len(ahead)], s.cursor.Plan)
+		stillListed = append(stillListed, ahead...)
 	}
 	s.cursor.Sheets = sheets
-	listed := slices.DeleteFunc(slices.Clone(before.Readings), func(r api.Reading) bool { return !unanswered[r.Subregion] })
-	s.add(api.Entries{Readings: listed}, s.From)
+	s.add(api.Entries{Readings: stillListed}, s.From)
+}
+
+// listedAfter returns those of some sorted readings that are of a subregion, and were taken after a time.
+func listedAfter(readings []api.Reading, subregion int, after api.Time) []api.Reading {
+	first := sort.Search(len(readings), func(i int) bool {
+		return readings[i].Subregion > subregion || readings[i].Subregion == subregion && readings[i].Time > after
+	})
+	end := sort.Search(len(readings), func(i int) bool { return readings[i].Subregion > subregion })
+	return readings[first:end]
 }
 
 // changeTo is api.Answer.ChangeTo. Its work follows the rows that differ, and the lists.

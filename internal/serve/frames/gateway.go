@@ -86,6 +86,18 @@ func (g *Gateway) Offer(shards []int) (offer roster.Time) {
 	return offer
 }
 
+// Source is the core's.
+func (g *Gateway) Source(shard, avoid int) (control int) {
+	g.call(func(now steady.Time) { control = g.core.Source(now, shard, avoid) })
+	return control
+}
+
+// HasBetterSource is the core's.
+func (g *Gateway) HasBetterSource(shard, source int) (has bool) {
+	g.call(func(now steady.Time) { has = g.core.HasBetterSource(now, shard, source) })
+	return has
+}
+
 // RoundTrip is the core's, as of the last result. It takes no lock.
 func (g *Gateway) RoundTrip() time.Duration { return time.Duration(g.roundTrip.Load()) }
 

@@ -10,7 +10,8 @@
 //   - All parts of an answer have one window and one watermark, which the process that took the request
 //     sets.
 //   - A shard that does not answer makes its own subregions unavailable, and no others.
-//   - Overload refuses a whole request. It changes no label, unless fewer than half of a wide query's shards have it.
+//   - Overload refuses a whole request. It changes no label, unless fewer than half of a wide query's shards have it,
+//     or the query is a round of a national stream.
 //   - Silence is not overload. A call that times out counts as refused only if a process says that it is overloaded.
 //   - A response that breaks off ends its connection, so a client cannot take a part for the whole.
 //   - A change is reported as done only once it is on two disks.

@@ -19,7 +19,7 @@ const slowestSplit = 100
 
 // joiner returns what answers a call's query, of some cost, from its shards.
 func (s *Server) joiner(c *call, cost time.Duration) *join.Joiner {
-	return &join.Joiner{Front: front{s, c}, Plan: s.Plan, Places: &s.places, Client: c.asker(), Patience: s.peers.Patience + slowestSplit*cost}
+	return &join.Joiner{Front: front{s, c}, Plan: s.Plan, Places: &s.places, Client: c.asker(), Patience: s.peers.Patience + slowestSplit*cost, Due: c.due}
 }
 
 // asker returns the call's client as a shard is told of it.

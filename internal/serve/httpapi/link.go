@@ -24,13 +24,15 @@ func (s *Server) newGateway() *frames.Gateway {
 
 func (s *Server) replicasToAsk(shard int) []int { return gateway.InOrder(s.Plan, shard, s.peers.Site) }
 
+var errUnknownAddress = errors.New("its address is not known")
+
 // dialLink is a frames.Dial.
 func (s *Server) dialLink(ctx context.Context, control int, down io.Reader) (io.ReadCloser, error) {
 	if control == s.Index {
 		return frames.Loop(ctx, shardEnd{s}, down), nil
 	}
 	if !s.peers.Knows(control) {
-		return nil, errors.New("its address is not known")
+		return nil, errUnknownAddress
 	}
 	return s.peers.Client(control).Duplex(ctx, linkPath, down)
 }

@@ -48,6 +48,8 @@ type call struct {
 	// date is the present as the clock was judged, for a route that reads the ledger. A later reading may have leapt.
 	date    roster.Time
 	arrived time.Time
+	// due is set for a round of a national stream, as in a join.Joiner.
+	due roster.Time
 	// waited is that of a question, and verdict is set for one whose reply has parts.
 	waited  time.Duration
 	verdict *linkend.Verdict

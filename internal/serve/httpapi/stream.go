@@ -18,7 +18,9 @@ func (s *Server) stream(c *call) error {
 	if err != nil {
 		return err
 	}
+	join := s.feeds.Join
 	if c.URL.Path == shardStreamPath {
+		join = s.feeds.JoinRelay
 		for _, name := range clientParameters {
 			params.Del(name)
 		}
@@ -33,7 +35,7 @@ func (s *Server) stream(c *call) error {
 	}
 	q.LastEventID = c.Request.Header.Get(api.LastEventIDHeader)
 	existing := s.Plan.SubregionsAt(s.Now())
-	r, err := s.feeds.Join(c.client, q)
+	r, err := join(c.client, q)
 	if err != nil {
 		return err
 	}
@@ -58,7 +60,7 @@ func (s *Server) stream(c *call) error {
 // beginStream sends the headers and the first answer. It returns no outlet if the stream ends there.
 func (s *Server) beginStream(c *call, r *stream.Reader, allowed func() bool) (stream.Outlet, error) {
 	request := stream.Call{
-		Context: c.Context(), Permit: c.permit, Relayed: c.URL.Path == shardStreamPath, MayGet: c.mayGet, WhileRead: c.whileRead,
+		Context: c.Context(), Permit: c.permit, MayGet: c.mayGet, WhileRead: c.whileRead,
 		Hold: func(bytes int64) error { return hold(c, bytes) },
 		Admit: func(cost time.Duration) error {
 			if err := c.permit.Expect(min(queryCost+cost, longCost)); err != nil {
@@ -76,6 +78,9 @@ func (s *Server) beginStream(c *call, r *stream.Reader, allowed func() bool) (st
 		return nil, nil
 	}
 	markRoundTrip(c, s.feeds.Distance())
+	if conn := c.connection(); conn != nil && !r.IsVital() {
+		_ = conn.SetWriteBuffer(sendBuffer) // without it the system's own bound holds
+	}
 	conn, err := c.openOutlet()
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/ledger/resume"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/admit"
 	"example.com/levee/internal/serve/stream"
 )
@@ -18,7 +19,7 @@ type streamHost struct{ s *Server }
 
 func (s *Server) streamOptions() stream.Options {
 	return stream.Options{
-		Host: streamHost{s}, Ledger: s.own, Plan: s.Plan, Index: s.Index, Shard: s.shard, Owned: s.owned(),
+		Host: streamHost{s}, Ledger: s.own, Sources: s.fan, Plan: s.Plan, Index: s.Index, Shard: s.shard, Owned: s.owned(),
 		Limits: s.Limits, MostStreams: s.sockets.MostStreams(), Now: s.Now,
 	}
 }
@@ -34,6 +35,9 @@ func (s *Server) endStreams() {
 func (h streamHost) AdmitFeed(who admit.Client) error {
 	if h.s.streamsEnded.Load() {
 		return errShuttingDown
+	}
+	if who.Essential {
+		return nil
 	}
 	return h.s.shedder.AdmitStream(who)
 }
@@ -66,11 +70,12 @@ func (h streamHost) enter(ctx context.Context, who admit.Client) (c *call, err e
 	return c, err
 }
 
-func (h streamHost) Ask(ctx context.Context, who admit.Client, q query.Query) (stream.Answer, error) {
+func (h streamHost) Ask(ctx context.Context, who admit.Client, q query.Query, due roster.Time) (stream.Answer, error) {
 	c, err := h.enter(ctx, who)
 	if err != nil {
 		return stream.Answer{}, err
 	}
+	c.due = due
 	a, err := h.s.answer(c, q)
 	if err != nil {
 		c.leave()
@@ -85,9 +90,12 @@ func (h streamHost) Ask(ctx context.Context, who admit.Client, q query.Query) (s
 }
 
 // Follow takes the current client each time, since keys and addresses change.
-func (h streamHost) Follow(ctx context.Context, who admit.Client, shard int, q api.StreamQuery, lastID string) iter.Seq2[api.Event, error] {
+func (h streamHost) Follow(ctx context.Context, who admit.Client, control int, q api.StreamQuery, lastID string) iter.Seq2[api.Event, error] {
 	path := shardStreamPath + "?" + q.Values().Encode() + "&" + onBehalfOf(who)
-	return h.s.peers.ShardClient(shard).EventsAfter(ctx, path, lastID)
+	if !h.s.peers.Knows(control) {
+		return func(yield func(api.Event, error) bool) { yield(api.Event{}, errUnknownAddress) }
+	}
+	return h.s.peers.Client(control).Relay(ctx, path, lastID)
 }
 
 func (h streamHost) Missed(ctx context.Context, who admit.Client, control int, r resume.Request) (reply resume.Reply, err error) {

@@ -73,7 +73,7 @@ func TestALabelSaysThatAnotherReplicaMayKnowBetter(t *testing.T) {
 		if err != nil {
 			return false
 		}
-		a, label := must(host.Ask(t.Context(), admit.Client{}, q)), new(api.Labeling)
+		a, label := must(host.Ask(t.Context(), admit.Client{}, q, 0)), new(api.Labeling)
 		defer a.Release()
 		query.ConcludeRound(w.plan, standing(0, 0).Query, a.Answer, false)
 		a.Mark(label)

@@ -15,7 +15,8 @@ import (
 	"example.com/levee/internal/serve/stream"
 )
 
-// sendBuffer bounds what the kernel keeps for a slow reader.
+// sendBuffer bounds what the kernel keeps for a slow reader. It also bounds what a round trip carries, so a vital stream, whose first
+// answer may have 100 MB, goes without.
 const sendBuffer = 64 << 10
 
 // openOutlet begins a stream's response.
@@ -24,9 +25,6 @@ const sendBuffer = 64 << 10
 // stream several times what it needs. Over HTTP/2 the connection is shared, so the stream stays a response.
 func (c *call) openOutlet() (stream.Outlet, error) {
 	c.header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold events back
-	if conn := c.connection(); conn != nil {
-		_ = conn.SetWriteBuffer(sendBuffer) // without it the system's own bound holds
-	}
 	response := http.NewResponseController(c.ResponseWriter)
 	if c.multiplexed() {
 		c.begin(http.StatusOK, api.StreamContentType)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/ledger/resume"
 	"example.com/levee/internal/proto/roster"
@@ -31,6 +32,9 @@ type feed struct {
 	// creator is the client that started it, against whose share its work counts.
 	creator admit.Client
 	chunks  *chunks
+	// national and vital are as in national.go.
+	national bool
+	vital    atomic.Bool
 	// heard is signalled when the ledger has news, and wanted when a reader joins.
 	heard, wanted signal
 	// ended is closed once err is set.
@@ -72,7 +76,8 @@ type feed struct {
 func newFeed(fs *Feeds, name feedName, q api.StreamQuery, resolved query.Query, creator admit.Client, memory *admit.Permit) *feed {
 	return &feed{
 		feeds: fs, name: name, query: q, resolved: resolved, creator: creator,
-		heard: make(signal, 1), wanted: make(signal, 1), ended: make(chan struct{}),
+		national: !name.relayed && join.IsNational(fs.Plan, resolved.Subregions, fs.Now()),
+		heard:    make(signal, 1), wanted: make(signal, 1), ended: make(chan struct{}),
 		events: query.Feed{AllParts: q.AllParts, Choice: resolved.Choice(fs.Plan)}, memory: memory, chunks: newChunks(), answers: make(chan round),
 		tracker: resume.Tracker{Plan: fs.Plan, Control: fs.Index}, relayed: map[int]resume.Position{},
 	}
@@ -198,6 +203,9 @@ func (f *feed) post(label *feedLabel, changes ...*api.Change) (err error) {
 	defer buffers.Return(room)
 	text := *room
 	for _, c := range changes {
+		if f.name.relayed {
+			c = newsIn(c)
+		}
 		if c != nil && err == nil {
 			text, err = export.Event(text, api.Event{Change: c})
 		}

@@ -42,13 +42,17 @@ type Feeds struct {
 	byQuery map[feedName]*feed
 	// bySubregion lists the feeds that ask about each.
 	bySubregion map[int][]*feed
-	places      seats
+	// vital counts the feeds that are.
+	vital  int
+	places seats
 }
 
 // feedName says which readers share a feed. Those on duty have their own, whose rounds go first.
 type feedName struct {
 	query string
 	duty  bool
+	// relayed is set if its readers are other servers' relays, and essential if those are of vital feeds.
+	relayed, essential bool
 }
 
 // New returns feeds of which none runs yet.
@@ -66,6 +70,15 @@ func New(o Options) *Feeds {
 
 // Join adds a reader to the query's feed, which it starts if there is none.
 func (fs *Feeds) Join(who admit.Client, q api.StreamQuery) (*Reader, error) {
+	return fs.join(who, q, feedName{duty: who.Duty})
+}
+
+// JoinRelay is Join for another server's relay, which needs only the news and the labels' ids.
+func (fs *Feeds) JoinRelay(who admit.Client, q api.StreamQuery) (*Reader, error) {
+	return fs.join(who, q, feedName{duty: who.Duty, relayed: true, essential: who.Essential})
+}
+
+func (fs *Feeds) join(who admit.Client, q api.StreamQuery, name feedName) (*Reader, error) {
 	resolved, err := fs.Resolve(q.Query)
 	if err != nil {
 		return nil, err
@@ -78,7 +91,7 @@ func (fs *Feeds) Join(who admit.Client, q api.StreamQuery) (*Reader, error) {
 		return nil, err
 	}
 	q.Subregions = resolved.Subregions
-	name := feedName{q.Values().Encode(), who.Duty}
+	name.query = q.Values().Encode()
 
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
@@ -123,14 +136,17 @@ func (fs *Feeds) count(f *feed, change int64) {
 }
 
 func (fs *Feeds) start(who admit.Client, name feedName, q api.StreamQuery, resolved query.Query) (*feed, error) {
-	if err := fs.AdmitFeed(who); err != nil {
-		return nil, err
-	}
 	memory, err := fs.gate.Enter(who)
 	if err != nil {
 		return nil, err
 	}
 	f := newFeed(fs, name, q, resolved, who, memory)
+	f.makeVitalIfDue()
+	if err := fs.AdmitFeed(f.client()); err != nil {
+		fs.forgetVital(f)
+		memory.Leave()
+		return nil, err
+	}
 	fs.byQuery[name] = f
 	fs.count(f, 1)
 	for _, s := range resolved.Subregions {
@@ -147,6 +163,7 @@ func (fs *Feeds) end(f *feed, why error) {
 	}
 	delete(fs.byQuery, f.name)
 	fs.count(f, -1)
+	fs.forgetVital(f)
 	for _, s := range f.resolved.Subregions {
 		fs.bySubregion[s] = slices.DeleteFunc(fs.bySubregion[s], func(o *feed) bool { return o == f })
 	}

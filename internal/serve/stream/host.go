@@ -9,6 +9,7 @@
 //   - A label rests on a round with probes of its own, and a reader's first answer on one begun after it came.
 //   - A label that has been held up is left out, and the next says what that one said was missed.
 //   - A reader that falls behind is dropped. It is never sent less.
+//   - No shard can hold up the labels of a national feed, or the news of another shard: see national.go.
 package stream
 
 import (
@@ -27,8 +28,9 @@ import (
 // Options is what the feeds need from their server.
 type Options struct {
 	Host
-	Ledger Ledger
-	Plan   *roster.Plan
+	Ledger  Ledger
+	Sources Sources
+	Plan    *roster.Plan
 	// Index, Shard and Owned are the server's own. A gateway has no shard.
 	Index, Shard int
 	Owned        roster.Span
@@ -49,6 +51,12 @@ type Ledger interface {
 	RoundTrip() time.Duration
 }
 
+// Sources chooses the replica from which a relay takes a shard's news. A gateway's core does so.
+type Sources interface {
+	Source(shard, avoid int) (control int)
+	HasBetterSource(shard, source int) bool
+}
+
 // Host is the server, which answers the feeds' queries as it does any others.
 type Host interface {
 	// Resolve fixes a query's window by the clock, and Cost estimates its work.
@@ -58,14 +66,14 @@ type Host interface {
 	StreamOf(api.Query) uint32
 	// AdmitFeed may refuse a new one.
 	AdmitFeed(admit.Client) error
-	// Ask answers a query, and returns holding a core.
-	Ask(ctx context.Context, who admit.Client, q query.Query) (Answer, error)
+	// Ask answers a query, and returns holding a core. due is as in a join.Joiner.
+	Ask(ctx context.Context, who admit.Client, q query.Query, due roster.Time) (Answer, error)
 	// NoteRefusal says that a round has been lost to overload.
 	NoteRefusal()
 	// Footprint returns the memory that an answer keeps.
 	Footprint(*api.Answer) int64
-	// Follow reads another shard's stream from an id on, until that breaks for good.
-	Follow(ctx context.Context, who admit.Client, shard int, q api.StreamQuery, lastID string) iter.Seq2[api.Event, error]
+	// Follow reads a stream at another control process from an id on, over one connection. An error is the last.
+	Follow(ctx context.Context, who admit.Client, control int, q api.StreamQuery, lastID string) iter.Seq2[api.Event, error]
 	// Missed asks a control process, which may be this one, what a reader has missed.
 	Missed(ctx context.Context, who admit.Client, control int, r resume.Request) (resume.Reply, error)
 	// Patience is how long another shard may take, and FarTrip the longest round trip that one has to storage.
@@ -88,8 +96,6 @@ type Answer struct {
 type Call struct {
 	Context context.Context
 	Permit  *admit.Permit
-	// Relayed says that the reader is another server's relay.
-	Relayed bool
 	// Admit returns once the call has a core for so much work.
 	Admit func(cost time.Duration) error
 	// Hold charges it for an answer of so many bytes.

@@ -64,7 +64,7 @@ func newHost() (*testHost, *Feeds) {
 	config.ShardSize = subregions / 2
 	h := &testHost{plan: must(roster.NewPlan(config)), now: start.Add(time.Hour)}
 	return h, New(Options{
-		Host: h, Ledger: h, Plan: h.plan, Owned: h.plan.Owned(0), Limits: limitsOf(8, plenty), MostStreams: 64,
+		Host: h, Ledger: h, Sources: h, Plan: h.plan, Owned: h.plan.Owned(0), Limits: limitsOf(8, plenty), MostStreams: 64,
 		Now: func() roster.Time { return h.now },
 	})
 }
@@ -78,7 +78,7 @@ func (h *testHost) give(a *api.Answer) Answer {
 	return Answer{Answer: a, Mark: func(l *api.Labeling) { l.Degraded = a.Label == api.Unavailable }, Rest: func() {}, Release: func() { h.released.Add(1) }}
 }
 
-func (h *testHost) Ask(context.Context, admit.Client, query.Query) (Answer, error) {
+func (h *testHost) Ask(context.Context, admit.Client, query.Query, roster.Time) (Answer, error) {
 	if h.refusal != nil {
 		return Answer{}, h.refusal
 	}
@@ -108,6 +108,8 @@ func (h *testHost) AwaitTurn() {
 	}
 }
 
+func (h *testHost) Source(shard, _ int) int         { return h.plan.ReplicasOf(shard)[0] }
+func (h *testHost) HasBetterSource(int, int) bool   { return false }
 func (h *testHost) StreamOf(api.Query) uint32       { return 1 }
 func (h *testHost) AdmitFeed(admit.Client) error    { return nil }
 func (h *testHost) NoteRefusal()                    {}

@@ -28,7 +28,7 @@ func (f *feed) holdMemory() error {
 	for _, gaps := range f.events.GapSheets() {
 		bytes += int64(sheet.Bytes(gaps))
 	}
-	if !f.labelled {
+	if !f.labelled && !f.isEssential() {
 		if f.feeds.borrowed.full() && !f.feeds.ownsAll(f.resolved.Subregions) {
 			return admit.ErrFull
 		}

@@ -99,7 +99,7 @@ func (f *feed) find(m *missedShare, shard int, r resume.Request) {
 func (f *feed) askMissed(ctx context.Context, shard int, r resume.Request) (resume.Reply, error) {
 	s := f.feeds
 	if shard == s.Shard {
-		return s.Missed(ctx, f.creator, s.Index, r)
+		return s.Missed(ctx, f.client(), s.Index, r)
 	}
 	source, relayed := f.labelledFrom.Load().Relayed[shard]
 	if !relayed || !s.Plan.HasControl(source.By) {
@@ -107,7 +107,7 @@ func (f *feed) askMissed(ctx context.Context, shard int, r resume.Request) (resu
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*LongestSearch)
 	defer cancel()
-	return s.Missed(ctx, f.creator, source.By, r)
+	return s.Missed(ctx, f.client(), source.By, r)
 }
 
 // keep encodes a share's entries. If there is no memory for them, they are missed.

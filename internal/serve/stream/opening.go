@@ -30,6 +30,8 @@ type Opening struct {
 	// headBytes is the memory of the answer, but for its rows.
 	headBytes int64
 	label     *chunk
+	// leftOut is where its rows are not sent, or nil.
+	leftOut *api.Missed
 	// stale is when it is too old to begin with.
 	stale time.Time
 	// The answer has what was taken after from. Nothing was taken until after started.
@@ -64,6 +66,9 @@ func (f *feed) newOpening(label feedLabel, stale time.Time) *Opening {
 	o := &Opening{answer: answer, headBytes: f.feeds.Footprint(a), stale: stale, from: max(a.From, a.Started-1), started: a.Started - 1, missed: map[string][]owed{},
 		label: &chunk{label: &label, made: f.posted, next: f.chunks.tail}}
 	o.label.ready.Store(true)
+	if f.name.relayed {
+		o.leftOut, a.Gaps = LeftToRounds(a), banded(a.Gaps)
+	}
 	for _, p := range a.Subregions {
 		if shard := f.feeds.Plan.ShardOf(p.Subregion); query.Unanswered(p) && !slices.Contains(o.unanswered, shard) {
 			o.unanswered = append(o.unanswered, shard)
@@ -143,12 +148,8 @@ func (o *Opening) writeAnswer(c Call, conn Outlet, latest time.Time) error {
 		return err
 	}
 	rows := make([]api.Reading, 0, min(openingRows, o.answer.MostRows()))
-	var leftOut *api.Missed
-	if c.Relayed {
-		leftOut = LeftToRounds(o.answer.Head)
-	}
 	for r := range o.answer.Rows() {
-		if leftOut.Covers(r) {
+		if o.leftOut.Covers(r) {
 			continue
 		}
 		if rows = append(rows, r); len(rows) == openingRows {

@@ -5,16 +5,23 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/ledger/resume"
+	"example.com/levee/internal/platform/bell"
 )
 
 const (
-	// relayPause passes before a stream at another shard is begun again.
-	relayPause = 500 * time.Millisecond
+	// The pause before a stream at another shard is begun again grows by half of relayPause with each failure in a row.
+	relayPause, longestRelayPause = 100 * time.Millisecond, 2 * time.Second
+	// reviewSourceEvery is how often a relay asks whether another replica would be better.
+	reviewSourceEvery = 250 * time.Millisecond
+	// relayAskEvery is how often such a stream has a round. Its labels only move its id on, so they need not be as frequent as a reader's.
+	relayAskEvery = 4 * query.AskEvery
 	// relayWait is how long the first round for a reader who resumes may wait for those streams. It then has all that it missed before its first label.
 	relayWait = 250 * time.Millisecond
 	// relayedEdge is how much of the start of its window the first answer of such a stream has rows for.
@@ -59,50 +66,118 @@ func (f *feed) followOtherShards(ctx context.Context) (_ <-chan relayedNews, sha
 	for _, share := range query.Split(s.Plan, f.resolved.Subregions) {
 		if share.Shard != s.Shard {
 			shards++
-			go f.relay(ctx, share, relayed)
+			go f.newRelay(share, relayed).run(ctx)
 		}
 	}
 	return relayed, shards
 }
 
-// relay passes on a shard's readings and pending entries from the feed's first window on, across breaks, until ctx ends.
-func (f *feed) relay(ctx context.Context, share query.ShardSplit, relayed chan<- relayedNews) {
-	s, q := f.feeds, api.StreamQuery{Query: f.query.Query}
-	q.Subregions = share.Subregions
+// relay brings one shard's readings and pending entries to a feed, from its first window on.
+type relay struct {
+	feed  *feed
+	shard int
+	query api.StreamQuery
+	out   chan<- relayedNews
+	// origin is where the feed's readers may be owed readings from, and lastID is that of the latest label.
+	origin api.Time
+	lastID string
+}
+
+func (f *feed) newRelay(share query.ShardSplit, out chan<- relayedNews) *relay {
+	s := f.feeds
+	r := &relay{feed: f, shard: share.Shard, query: api.StreamQuery{Query: f.query.Query}, out: out}
+	r.query.Subregions = share.Subregions
 	// A reader who has resumed is also owed what comes in time, but too late for a short window.
-	origin := max(f.resolved.From.Add(-s.Plan.Lag).Stamp(), s.Plan.Start.Stamp()-1)
-	last := resume.ID{Reader: resume.Reader{Stream: s.StreamOf(q.Query), Origin: origin, Floor: f.resolved.From.Stamp(), New: true}}.String()
-	for ctx.Err() == nil {
-		for e, err := range s.Follow(ctx, f.creator, share.Shard, q, last) {
-			if err != nil {
-				break
-			}
-			news := relayedNews{shard: share.Shard}
-			switch {
-			case e.Answer != nil:
-				news.Pending, news.Readings = append(e.Answer.Pending, api.BandsOf(e.Answer.Gaps)...), e.Answer.Readings
-				news.leftOut = LeftToRounds(e.Answer)
-			case e.Change != nil:
-				news.Pending, news.Readings = append(e.Change.Pending, api.BandsOf(e.Change.Gaps)...), e.Change.Readings
-				news.late.Entries = *cmp.Or(e.Change.Late, new(api.Entries))
-				news.late.Gaps = nil // the rounds have listed those
-			default:
-				last, news.late.Missed = e.Label.ID, e.Label.Missed
-				news.untold = e.Label.Missed != nil && e.Label.Missed.From <= origin
-				if id, err := resume.Parse(last); err == nil && !e.Label.Resuming {
-					news.position = &id.Position
-				}
-			}
-			select {
-			case relayed <- news:
-			case <-ctx.Done():
-			}
+	r.origin = max(f.resolved.From.Add(-s.Plan.Lag).Stamp(), s.Plan.Start.Stamp()-1)
+	r.lastID = resume.ID{Reader: resume.Reader{Stream: s.StreamOf(r.query.Query), Origin: r.origin, Floor: f.resolved.From.Stamp(), New: true}}.String()
+	return r
+}
+
+// run goes on across breaks, until ctx ends. After each it tries another replica.
+func (r *relay) run(ctx context.Context) {
+	const noSource = -1
+	for source, failures := noSource, 0; ctx.Err() == nil; {
+		source = r.feed.feeds.Sources.Source(r.shard, source)
+		if failures++; r.follow(ctx, source) {
+			failures = 0
 		}
 		select {
-		case <-time.After(relayPause):
+		case <-time.After(min(relayPause*time.Duration(failures), longestRelayPause)/2 + rand.N(relayPause)):
 		case <-ctx.Done():
 		}
 	}
+}
+
+// follow passes on what one connection brings. It reports whether that has had a label.
+func (r *relay) follow(ctx context.Context, source int) (labelled bool) {
+	connected, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	go func() {
+		r.awaitBetterSource(connected, source)
+		hangUp()
+	}()
+	for e, err := range r.feed.feeds.Follow(connected, r.feed.client(), source, r.query, r.lastID) {
+		if err != nil {
+			break
+		}
+		labelled = labelled || e.Label != nil
+		select {
+		case r.out <- r.newsOf(e):
+		case <-ctx.Done():
+		}
+	}
+	return labelled
+}
+
+// awaitBetterSource returns once another replica has been better at two looks in a row, or ctx has ended.
+func (r *relay) awaitBetterSource(ctx context.Context, source int) {
+	for looks := 0; looks < 2; looks++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-bell.Next(reviewSourceEvery):
+		}
+		if !r.feed.feeds.Sources.HasBetterSource(r.shard, source) {
+			looks = -1
+		}
+	}
+}
+
+func (r *relay) newsOf(e api.Event) relayedNews {
+	news := relayedNews{shard: r.shard}
+	switch {
+	case e.Answer != nil:
+		news.Pending, news.Readings = append(e.Answer.Pending, api.BandsOf(e.Answer.Gaps)...), e.Answer.Readings
+		news.leftOut = LeftToRounds(e.Answer)
+	case e.Change != nil:
+		news.Pending, news.Readings = append(e.Change.Pending, api.BandsOf(e.Change.Gaps)...), e.Change.Readings
+		news.late.Entries = *cmp.Or(e.Change.Late, new(api.Entries))
+		news.late.Gaps = nil // the rounds have listed those
+	default:
+		r.lastID, news.late.Missed = e.Label.ID, e.Label.Missed
+		news.untold = e.Label.Missed != nil && e.Label.Missed.From <= r.origin
+		if id, err := resume.Parse(r.lastID); err == nil && !e.Label.Resuming {
+			news.position = &id.Position
+		}
+	}
+	return news
+}
+
+// newsIn returns as much of a change as a relay reads, or nil if that is nothing. In a flood as many rows leave as come.
+func newsIn(c *api.Change) *api.Change {
+	if c == nil {
+		return nil
+	}
+	news := &api.Change{Entries: api.Entries{Readings: c.Readings, Pending: c.Pending, Gaps: banded(c.Gaps)}, Late: c.Late}
+	if news.Len() == 0 && news.Late == nil {
+		return nil
+	}
+	return news
+}
+
+// banded returns a copy of the gaps that have a band.
+func banded(gaps []api.Gap) []api.Gap {
+	return slices.DeleteFunc(slices.Clone(gaps), func(g api.Gap) bool { return g.Band == nil })
 }
 
 // hearRelayed passes another shard's news on.

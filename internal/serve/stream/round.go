@@ -41,6 +41,9 @@ const fewShards = 3
 // untilNextRound has feeds keep in step by the clock, so that their rounds share probes. Those of a wide network's
 // whole levee are all in one step, at every process, so that they share batches too.
 func (f *feed) untilNextRound() time.Duration {
+	if f.name.relayed {
+		return relayAskEvery - time.Duration(time.Now().UnixNano())%query.AskEvery
+	}
 	step := query.AskEvery
 	if len(f.resolved.Subregions) <= fewShards*f.feeds.Plan.ShardSize {
 		step >>= bits.Len64(uint64(f.feeds.running.Load() / feedsInStep))
@@ -60,12 +63,13 @@ func (f *feed) begin(ctx context.Context) {
 	f.rounds++
 	r := round{Round: f.events.Begin(), sources: f.sources(f.level), held: f.events.Sheets(), heldGaps: f.events.GapSheets()}
 	f.feeds.mu.Lock()
+	f.makeVitalIfDue()
 	if len(f.joining) > 0 {
 		f.waiting, f.joining = append(f.waiting, joined{f.joining, r.Round}), nil
 	}
 	f.feeds.mu.Unlock()
 	r.mayOpen = len(f.waiting) > 0
-	who := f.creator
+	who := f.client()
 	who.Round = f.labelled
 	go func() {
 		r.err = f.ask(ctx, who, &r)
@@ -94,7 +98,7 @@ func (f *feed) ask(ctx context.Context, who admit.Client, r *round) (err error) 
 	if !s.ownsAll(q.Subregions) {
 		q.Held, q.HeldGaps = sheet.MarksOf(r.held), sheet.MarksOfEach(r.heldGaps)
 	}
-	if r.answer, err = s.Ask(ctx, who, q); err != nil {
+	if r.answer, err = s.Ask(ctx, who, q, f.dueAt(&q)); err != nil {
 		return err
 	}
 	defer r.answer.Rest()
@@ -118,7 +122,7 @@ func (f *feed) finish(r round) error {
 	defer r.release()
 	f.rounds--
 	s, a, err := f.feeds, r.answer.Answer, r.err
-	if err == nil {
+	if err == nil && !f.name.relayed {
 		err = f.checkFresh(a)
 	}
 	if err != nil {
@@ -147,13 +151,16 @@ func (f *feed) finish(r round) error {
 	f.labelled = true
 	r.answer.Mark(label)
 	label.Missed = query.Owed(s.Plan, label.Missed)
-	marked := feedLabel{Labeling: label, position: f.tracker.Confirm(r.sources, a).Text(), untold: f.untold && label.Missed != nil,
-		stale: s.staleAt(a)}
+	marked := feedLabel{Labeling: label, position: f.tracker.Confirm(r.sources, a).Text(), untold: f.untold && label.Missed != nil}
+	openingStale := time.Now().Add(longestOpening)
+	if !f.name.relayed { // a relay takes only a label's id and what it has missed, which never go stale
+		marked.stale, openingStale = s.staleAt(a), time.Now().Add(s.freshFor(a)+sendingTime)
+	}
 	f.untold = false
 	f.labelledFrom.Store(new(r.sources))
 	if err := f.post(&marked, change); err != nil {
 		return err
 	}
-	f.open(r.Round, marked, time.Now().Add(s.freshFor(a)+sendingTime))
+	f.open(r.Round, marked, openingStale)
 	return nil
 }
