@@ -154,7 +154,7 @@ type outcome struct {
 // that has gone quiet, so a request may be carried out more than once; all of
 // Levee's are safe to repeat. A refusal is returned as an *api.Problem.
 func (c *Client) Do(ctx context.Context, method, path string, body []byte) (*Reply, error) {
-	return c.do(ctx, c.order(nil), c.patience, method, path, body)
+	return c.do(ctx, c.forPath(method, path), c.patience, method, path, body)
 }
 
 // DoAction is Do for a request that changes something: a server that has stalled does not carry it out later.
@@ -210,6 +210,9 @@ func (c *Client) first(ctx context.Context, servers []*server, patience time.Dur
 			if overloaded(o.err) && c.fleet.Load().soleShard(req.subregions()) == o.server.shard {
 				r.waiting, r.far = slices.DeleteFunc(slices.Clone(r.waiting), func(s *server) bool { return s.shard != o.server.shard }), 0
 			}
+			if overloaded(o.err) && o.server.shard == noShard {
+				r.afterBusyGateway()
+			}
 			if r.settle(o) {
 				r.winner = o.server
 				return o.reply, r.unlessInForce(o.err)
@@ -260,6 +263,8 @@ type race struct {
 	hedges *hedges
 	hedged []*server
 	winner *server
+	// metBusyGateway is set once a gateway has refused for overload.
+	metBusyGateway bool
 	// late is set once a hedge has been due.
 	late bool
 }

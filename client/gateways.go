@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"net/http"
 	"slices"
+	"strings"
 
 	"example.com/levee/api"
 )
@@ -45,6 +47,18 @@ func (c *Client) forReading(subregions []int) []*server {
 	gateways := append(well, shunned...)
 	few := min(len(gateways), 2)
 	return slices.Concat(gateways[:few], c.order(subregions), gateways[few:], silent)
+}
+
+// gathered are the paths whose replies a gateway puts together from the shards.
+var gathered = []string{"/v1/readings", "/v1/overview", "/v1/series", "/v1/latest", "/v1/status", "/v1/alarms", "/v1/actions", "/v1/maintenance", "/v1/sensors"}
+
+// forPath is forReading for a request that is given as a path with its parameters, if that is a read which a gateway serves.
+func (c *Client) forPath(method, path string) []*server {
+	name, _, _ := strings.Cut(path, "?")
+	if method != http.MethodGet || len(c.fleet.Load().gateways) == 0 || !slices.Contains(gathered, name) {
+		return c.order(nil)
+	}
+	return c.forReading(request{path: path}.subregions())
 }
 
 // Servers returns where the network's control processes, standbys and gateways are.

@@ -93,6 +93,18 @@ func overloadedEverywhere(err error) bool {
 	return refused && p.Everywhere
 }
 
+// afterBusyGateway follows a gateway's refusal for its own overload. One other gateway is still tried, and no
+// control process, which would only pass the request to the same gateways.
+func (r *race) afterBusyGateway() {
+	other := slices.IndexFunc(r.waiting, func(s *server) bool { return s.shard == noShard })
+	if r.metBusyGateway || other < 0 {
+		r.waiting = nil
+	} else {
+		r.waiting = r.waiting[other : other+1]
+	}
+	r.far, r.metBusyGateway = 0, true
+}
+
 // onlyBusy reports whether a server has just given a sound answer, or refused one for overload. Another shard would only pass a request back to it.
 func (s *server) onlyBusy() bool {
 	return since(&s.servedAt) < recheckEvery

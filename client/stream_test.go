@@ -182,8 +182,8 @@ func TestAStreamLeavesADegradedGatewayOnlyForOneThatHasItBetter(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	for range c.Events(t.Context(), api.StreamQuery{}) {
-		if streams.Load() > 1 {
+	for _, err := range c.Events(t.Context(), api.StreamQuery{}) {
+		if err == nil && streams.Load() > 1 {
 			break
 		}
 		otherIsSound.Store(asked.Load() > 0)

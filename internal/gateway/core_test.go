@@ -501,3 +501,55 @@ func TestAStreamsSourceIsLeftOnlyForABetterOne(t *testing.T) {
 		t.Error("after a break it goes back to the same replica")
 	}
 }
+
+// askWide asks all of four shards every 100 ms, for some time. It returns how long each request took.
+func (r *rig) askWide(length time.Duration) (took []time.Duration) {
+	var all []*asking
+	for range length / (100 * time.Millisecond) {
+		all = append(all, r.begin(requestFor(0, 1, 2, 3)))
+		r.run(100 * time.Millisecond)
+	}
+	r.run(patience)
+	for _, a := range all {
+		took = append(took, a.took())
+	}
+	return took
+}
+
+func TestAWideRequestDoesNotWaitForASlowReplicaWhoseTwinIsQuick(t *testing.T) {
+	r := newRig(4)
+	r.processes[2].work = 300 * time.Millisecond // and its pulses are prompt
+	took := r.askWide(5 * time.Second)
+	if slices.Max(took) > 100*time.Millisecond || slices.Max(took[1:]) > 2*usualWork || len(r.processes[2].asked) != 1 {
+		t.Errorf("they took %v, and the slow one was asked %d times", took, len(r.processes[2].asked))
+	}
+}
+
+func TestReplicasThatAreSlowAlikeAreSeldomBothAsked(t *testing.T) {
+	const length = 10 * time.Second
+	r := newRig(4)
+	r.processes[2].work, r.processes[3].work = 300*time.Millisecond, 300*time.Millisecond
+	requests := len(r.askWide(length))
+	if extra := len(r.processes[2].asked) + len(r.processes[3].asked) - requests; extra > int(length/raceEvery)+1 {
+		t.Errorf("%d requests had %d questions more", requests, extra)
+	}
+}
+
+func TestSlowShardsAreAskedLessOftenForLikeRequests(t *testing.T) {
+	questions := func(work time.Duration) int {
+		r := newRig(25)
+		for _, p := range r.processes {
+			p.work = work
+		}
+		for range 200 {
+			request := requestFor(api.Span(0, 24)...)
+			request.Shape = "the same"
+			r.begin(request)
+			r.run(10 * time.Millisecond)
+		}
+		return len(r.processes[0].asked)
+	}
+	if quick, slow := questions(40*time.Millisecond), questions(400*time.Millisecond); quick > 50 || 3*slow > quick {
+		t.Errorf("200 requests are %d questions to a quick shard, and %d to a slow one", quick, slow)
+	}
+}

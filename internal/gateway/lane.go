@@ -16,6 +16,8 @@ const (
 	// A request waits for up to waitPerShard for each of its shards, since that is what it saves, and never over longestWait.
 	waitPerShard = 2 * time.Millisecond
 	longestWait  = 50 * time.Millisecond
+	// But while crowdedLane are under way, the shards are slow, and more would only make them slower. It then waits crowdedWaits times as long.
+	crowdedLane, crowdedWaits = 2, 4
 	// Requests are taken for one only if their clocks were read within sameMoment, so a wrong clock dates no other's request.
 	sameMoment = 250 * time.Millisecond
 )
@@ -30,9 +32,18 @@ type lanes struct {
 type lane struct {
 	key      string
 	underWay int
-	// gathering is the only flight that can be joined, and leaves by leavesBy. It is nil unless another is under way.
-	gathering *flight
-	leavesBy  steady.Time
+	// gathering is the only flight that can be joined. It is nil unless another is under way.
+	gathering      *flight
+	gatheringSince steady.Time
+}
+
+// leavesBy returns when the flight that is gathering leaves at the latest.
+func (l *lane) leavesBy() steady.Time {
+	wait := min(longestWait, waitPerShard*time.Duration(len(l.gathering.request.Shares)))
+	if l.underWay >= crowdedLane {
+		wait *= crowdedWaits
+	}
+	return l.gatheringSince.Add(wait)
 }
 
 func (c *Core) joinLane(now steady.Time, r *Request, t *Ticket) {
@@ -48,7 +59,7 @@ func (c *Core) joinLane(now steady.Time, r *Request, t *Ticket) {
 	}
 	if l.gathering == nil {
 		l.gathering = &flight{request: r, lane: l}
-		l.leavesBy = now.Add(min(longestWait, waitPerShard*time.Duration(len(r.Shares))))
+		l.gatheringSince = now
 		c.lanes.waiting = append(c.lanes.waiting, l)
 	}
 	l.gathering.board(r, t)
@@ -98,7 +109,7 @@ func (c *Core) leaveLane(now steady.Time, l *lane) {
 
 func (c *Core) sendOverdueLanes(now steady.Time) {
 	for _, l := range slices.Clone(c.lanes.waiting) {
-		if l.gathering != nil && now >= l.leavesBy {
+		if l.gathering != nil && now >= l.leavesBy() {
 			c.sendLane(now, l)
 		}
 	}

@@ -34,7 +34,8 @@ type leg struct {
 	answered int
 	// answeredAfter is how long after the request left the first came, and answeredTrip is that replica's round trip to storage.
 	answeredAfter, answeredTrip time.Duration
-	settled                     bool
+	// raced says that a second replica has been asked only because the first straggles.
+	raced, settled bool
 }
 
 // attempt is a leg's question to one replica.
@@ -65,6 +66,9 @@ func (c *Core) advance(now steady.Time, l *leg) {
 		return
 	}
 	if next := l.nextReplica(now); next != nil && c.callsFor(now, l, next) {
+		c.ask(now, l, next)
+	} else if next != nil && l.mayRace(now, next) {
+		l.beginRace(now)
 		c.ask(now, l, next)
 	}
 	if len(l.attempts) == 0 {
@@ -227,6 +231,7 @@ func (c *Core) takeReply(now steady.Time, a *attempt) {
 	c.forget(a)
 	l, best := a.leg, &a.leg.reply
 	if l.answered++; l.answered == 1 {
+		l.endRace(now, a.replica)
 		l.answeredAfter, l.answeredTrip = now.Sub(l.flight.sentAt), a.replica.pulse.RoundTrip
 	}
 	if l.answered == 1 || cmp.Or(cmp.Compare(a.head.Rank, best.Head.Rank), cmp.Compare(a.head.Doubts, best.Head.Doubts)) < 0 {
@@ -287,7 +292,7 @@ func (c *Core) settle(now steady.Time, l *leg) {
 	if l.flight.request.Limit > 0 && inTouch == awake {
 		l.reply.MissedReplica = false // it was too slow, and would have been so for any other gateway
 	}
-	if l.flight.unsettled--; l.flight.unsettled == 0 {
+	if l.flight.noteSettled(now); l.flight.unsettled == 0 {
 		c.land(now, l.flight)
 	}
 }

@@ -51,6 +51,8 @@ type replica struct {
 	followed bool
 	// delay is about how long its pulses take to come.
 	delay time.Duration
+	// racesAt is when its twin may next be raced against it, and outrunUntil is set when it has lost such a race.
+	racesAt, outrunUntil steady.Time
 	// open counts the questions that it has been asked and has yet to answer.
 	open int
 	// unacknowledged counts the bytes of pieces for which it has been given no credit.
@@ -219,6 +221,10 @@ func (r *replica) betterThan(other *replica, now steady.Time) bool {
 	switch {
 	case r.rank() != other.rank():
 		return r.rank() < other.rank()
+	case r.isOutrun(now) && !r.quickerThan(other, now, worthAskingLag):
+		return false
+	case other.isOutrun(now) && !other.quickerThan(r, now, worthAskingLag):
+		return true
 	case r.quickerThan(other, now, noticeableLag):
 		return true
 	case other.quickerThan(r, now, noticeableLag):

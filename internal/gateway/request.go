@@ -92,6 +92,8 @@ type flight struct {
 	legs   []*leg
 	// unsettled counts the legs that have yet to end.
 	unsettled int
+	// stragglesAt is when those count as slow: see race.go. It is 0 until half have ended.
+	stragglesAt steady.Time
 }
 
 // Begin takes a request. It calls deliver once, perhaps at once, unless the ticket is cancelled first. deliver must not call back into the core.

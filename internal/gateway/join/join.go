@@ -90,11 +90,12 @@ const (
 
 // failure is Failure, which an answer that is Due has for no fault but the query's own.
 func (j *Joiner) failure(result *gateway.Result, reply *gateway.Reply) (detail string, err error) {
+	refusedFor := func(kind string) bool { return reply.Outcome == gateway.Refused && reply.Problem.Type == kind }
 	switch {
 	case j.Due == 0:
-	case reply.Outcome == gateway.Late, Overload(reply, false) != nil:
+	case reply.Outcome == gateway.Late, refusedFor(api.OverloadProblem):
 		return tooSlow, nil
-	case reply.Outcome == gateway.Refused && reply.Problem.Type == api.TooManyProblem:
+	case refusedFor(api.TooManyProblem):
 		return tooMuch, nil
 	}
 	return Failure(result, reply, j.ShortOfCPU())

@@ -121,7 +121,7 @@ var (
 		return s.alarmsToSend(s.doubtsFor(c), q)
 	}}
 	shardOpenAlarms = shardCall[alarmsQuery, alarmsPage]{"news", func(s *Server, _ *call, q alarmsQuery) (alarmsPage, error) {
-		return s.alarmsToSend(s.ownDoubts(s.Node), q)
+		return s.alarmsToSend(s.polledDoubts(), q)
 	}}
 )
 

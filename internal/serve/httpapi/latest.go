@@ -39,11 +39,12 @@ func (s *Server) latestReadings(c *call) error {
 	if err != nil {
 		return err
 	}
-	a, err := s.answer(c, q.resolved)
+	a, err := s.answer(c, sharedLatest(q.sliding()))
 	if err != nil {
 		return err
 	}
 	defer recycle(a)
+	q.resolved.EndAt(query.Instant(a.To))
 	if err := checkWindow(); err != nil {
 		return err
 	}
@@ -69,6 +70,15 @@ func (s *Server) latestReadings(c *call) error {
 	return c.writePieces(s.announce(c, &q, a), format, func(buf []byte, flush export.Flush) ([]byte, error) {
 		return export.LocatedLatest(format, c.onMap)(buf, reply, flush)
 	})
+}
+
+// sharedLatest has a query ask for more of the highest readings than it lists, so that more queries are alike, and leave a gateway as one.
+func sharedLatest(q query.Query) query.Query {
+	const usualTop = 20
+	if len(q.Bordering) > 0 && q.Latest.Top > 0 {
+		q.Latest = &query.Latest{Top: max(q.Latest.Top, usualTop), ByPlace: q.Latest.ByPlace}
+	}
+	return q
 }
 
 // parseLatest also returns the query whose answer gives the label, and carries the readings.

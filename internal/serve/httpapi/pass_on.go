@@ -72,7 +72,10 @@ func (s *Server) passIfFar(c *call) (passed bool, err error) {
 	}
 	err = s.passOn(c, gateways, nil)
 	unreached, failed := errors.AsType[unreachedError](err)
-	switch {
+	switch refusal := problems.OverloadIn(err); {
+	case refusal != nil:
+		refusal.Everywhere = true // any other control process would ask the same gateways
+		return true, refusal
 	case !failed:
 		return true, err
 	case s.Plan.ShardOf(named[len(named)-1])-s.Plan.ShardOf(named[0]) <= 1:

@@ -63,6 +63,24 @@ func (s *Server) ownDoubts(by doubter) recordDoubts {
 	}
 }
 
+// lastDoubts is the last look at those for a poll.
+type lastDoubts struct {
+	mu sync.Mutex
+	at time.Time
+	recordDoubts
+}
+
+// polledDoubts is ownDoubts for those who ask again and again. It takes the node's lock, so one look serves them all for pollsShare.
+func (s *Server) polledDoubts() recordDoubts {
+	last := &s.lists.lastDoubts
+	last.mu.Lock()
+	defer last.mu.Unlock()
+	if now := time.Now(); now.Sub(last.at) >= pollsShare {
+		last.at, last.recordDoubts = now, s.ownDoubts(s.Node)
+	}
+	return last.recordDoubts
+}
+
 // doubtsFor is ownDoubts for a list. It marks a reply to another process, which then asks this one's replica too.
 func (s *Server) doubtsFor(c *call) recordDoubts {
 	doubts := s.ownDoubts(s.lookFor(c.Context()))

@@ -18,6 +18,7 @@ type sharedLists struct {
 	actions                listLanes[[]actionsPage]
 	surveys, polledSurveys listLanes[survey]
 	lastSurvey             lastSurvey
+	lastDoubts             lastDoubts
 	// mostWait, which tests set, stands for a round's longest wait.
 	mostWait time.Duration
 }

@@ -128,7 +128,9 @@ func (w *wide) nodesDown(nodes ...int) api.Alarm {
 		w.dead[n].Store(true)
 	}
 	if w.running.Load() {
-		w.later(func() { w.runFor(15 * time.Second) }) // only one goroutine may step
+		leapt := make(chan struct{})
+		w.later(func() { w.runFor(15 * time.Second); close(leapt) }) // only one goroutine may step
+		<-leapt                                                      // a query that met the leap would be refused
 	} else {
 		w.runFor(15 * time.Second)
 		w.keepRunning()

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"time"
+
+	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/steady"
+)
+
+// A wide request waits for its slowest shard. A replica can be slow in ways that its pulses do not show, as when its
+// queries queue for a core. So when a shard takes much longer than most, its twin is asked too, and the first reply counts.
+//
+// But both may be waiting for the same storage node, or be overloaded alike, and a race then only adds to their load.
+// So a shard has one race in a while, unless the twin wins. The twin is then asked first. See journal/wide-reads.md.
+
+const (
+	// wideRequest is the fewest shards whose replies show how long one should take.
+	wideRequest = 4
+	// raceEvery is how often a shard may have a race that the twin does not win.
+	raceEvery = 2 * time.Second
+	// outrunFor is how long a replica that has lost one is asked second.
+	outrunFor = 10 * time.Second
+)
+
+// noteSettled is called as each leg ends.
+func (f *flight) noteSettled(now steady.Time) {
+	if f.unsettled--; len(f.legs) >= wideRequest && f.unsettled == len(f.legs)/2 {
+		f.stragglesAt = now.Add(max(now.Sub(f.sentAt), worthAskingLag))
+	}
+}
+
+// mayRace reports whether a leg has taken twice as long as half of its request's did, and a replica could do better than the one that it waits for.
+func (l *leg) mayRace(now steady.Time, next *replica) bool {
+	if l.flight.stragglesAt == 0 || now < l.flight.stragglesAt || len(l.asked) > 1 {
+		return false
+	}
+	if l.attempts[0].head != nil || next.pulse.Load == message.Overloaded {
+		return false
+	}
+	first := l.asked[0]
+	return now >= first.racesAt && next.rank() <= first.rank() && !first.quickerThan(next, now, worthAskingLag)
+}
+
+// beginRace notes that a second replica is asked.
+func (l *leg) beginRace(now steady.Time) {
+	l.raced = true
+	for _, r := range l.replicas {
+		r.racesAt = now.Add(raceEvery)
+	}
+}
+
+// endRace takes the first reply, if there has been a race.
+func (l *leg) endRace(now steady.Time, winner *replica) {
+	if first := l.asked[0]; l.raced && winner != first {
+		first.outrunUntil, winner.outrunUntil = now.Add(outrunFor), 0
+		first.racesAt = now // for the other requests that wait for it
+	}
+}
+
+func (r *replica) isOutrun(now steady.Time) bool { return now < r.outrunUntil }
