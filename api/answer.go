@@ -114,7 +114,7 @@ type Answer struct {
 	Latest [][]byte `json:"-"`
 	// Sheets is too: the rows of a stream's round that are not among Readings, packed and shared.
 	Sheets []unique.Handle[string] `json:"-"`
-	// GapSheets is likewise the gaps of such a round that are not among Gaps.
+	// GapSheets is likewise the gaps that are not among Gaps, in a round or in an answer that only counts them.
 	GapSheets []unique.Handle[string] `json:"-"`
 	// Unlisted is for control processes too.
 	Unlisted Unlisted `json:"-"`
@@ -126,10 +126,31 @@ type Unlisted struct {
 	Parts []PartEntries
 	// Totals is what their sensors add to the Totals: the silent slots, less any others that were counted twice.
 	Totals Totals
-	// InSheets counts the gaps of the answer's GapSheets.
-	InSheets int
+	// Sheeted has the parts whose silent and carried slots are in the answer's GapSheets, in order.
+	Sheeted []SheetedPart
 	// Newest is the last time of any gap.
 	Newest Time
+}
+
+// InSheets counts the gaps of the answer's GapSheets.
+func (u *Unlisted) InSheets() (gaps int) {
+	for i := range u.Sheeted {
+		gaps += u.Sheeted[i].Gaps
+	}
+	return gaps
+}
+
+// SheetedPart says what a part takes from its sheets, and how many gaps that gives. Carried of them have a band.
+type SheetedPart struct {
+	GapWindow
+	Subregion, Gaps, Carried int
+}
+
+// GapWindow says which of a subregion's slots are gaps: the silent ones in SilentFrom < time <= To,
+// and the carried ones in From < time <= To whose bands have numbers from LowestBand to HighestBand.
+type GapWindow struct {
+	From, SilentFrom, To    Time
+	LowestBand, HighestBand int
 }
 
 // PartEntries counts a part's gaps and pending entries, as a Summary does.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"example.com/levee/api"
-	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/observed"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/report"
@@ -18,8 +17,6 @@ import (
 
 // MaxCarriedVersions is enough to show that a sensor gave two.
 const MaxCarriedVersions = 2
-
-const reasonCarried = "its digest was carried along the levee, and no storage node is known to hold the reading"
 
 // Vouched reports whether a digest bears its sensor's tag.
 func (l *Ledger) Vouched(d report.Digest) bool {
@@ -94,11 +91,11 @@ func (l *Ledger) EnterCarried(all []report.Digest) {
 		i, _ := slices.BinarySearchFunc(digests, d, func(a, b report.Digest) int {
 			return cmp.Or(cmp.Compare(slotKeyOf(l.plan, a.Sensor), slotKeyOf(l.plan, b.Sensor)), cmp.Compare(a.Band, b.Band))
 		})
-		l.setCarried(d.Subregion, d.Period, slices.Concat(digests[:i], []report.Digest{d}, digests[i:]))
+		l.setCarried(d.Subregion, d.Period, slices.Insert(digests, i, d))
 		l.subregion(d.Subregion).noteCarried(d.Claim)
 		home, member := l.plan.Home(d.Sensor)
 		l.subregion(home).forgetFinding(l.plan.Kind(d.Sensor), member)
-		l.endLists(d.Slot)
+		l.markBeat(d.Sensor)
 		if l.Retired(d.Slot) {
 			l.weighAgain(d.Subregion, d.Period)
 		}
@@ -126,14 +123,16 @@ func (l *Ledger) HasVersion(slot roster.Slot) bool {
 }
 
 // carriedVersions returns those of a slot that concerns the ledger.
-func (l *Ledger) carriedVersions(slot roster.Slot) (versions []report.Digest) {
+func (l *Ledger) carriedVersions(slot roster.Slot) []report.Digest {
+	return l.appendCarriedVersions(nil, slot)
+}
+
+func (l *Ledger) appendCarriedVersions(versions []report.Digest, slot roster.Slot) []report.Digest {
 	home, _ := l.plan.Home(slot.Sensor)
 	for s := range l.plan.Around(home).All {
-		for _, d := range l.carriedAt(s, slot.Period) {
-			if d.Sensor == slot.Sensor {
-				versions = append(versions, d)
-			}
-		}
+		digests := l.carriedAt(s, slot.Period)
+		first, end := l.digestsOf(digests, slot.Sensor)
+		versions = append(versions, digests[first:end]...)
 	}
 	return versions
 }
@@ -158,33 +157,30 @@ func (l *Ledger) eachCarried(s int, kind roster.Kind, from, to roster.Time, visi
 	}
 }
 
-// readCarried adds to a part what was carried of some periods.
-func (t *partBuilder) readCarried(periods run) {
-	plan := t.ledger.plan
-	from, to := max(t.From, plan.PeriodStart(periods.First)-1), min(t.To, plan.PeriodStart(periods.Last+1)-1)
-	t.eachCarriedNear(from, to, func(d *carriedEntry) {
-		if d.disputed {
-			t.equivocator, t.conflicted = new(d.Sensor), append(t.conflicted, d.Slot)
-		}
-		if d.Subregion == t.part.Subregion && plan.Scales[t.Kind].Range(d.Band).Overlaps(t.Values) {
-			t.listCarried(d)
-		}
-	})
-}
-
-func (t *partBuilder) listCarried(d *carriedEntry) {
-	sensor, at, km, band := int(d.Sensor), d.taken.Stamp(), d.km, &t.ledger.bands[t.Kind][d.Band]
-	if km == unplaced {
-		km = t.places.lastKnown(d.Slot)
-	}
-	if d.taken > t.gapsUpTo() {
-		t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: d.Subregion, Time: at, Band: *band, KM: km})
+// readCarried adds to a part what was carried in from < time <= to. It counts the gaps, which finish then lists.
+func (t *partBuilder) readCarried(from, to roster.Time) {
+	runs, disputes := t.carriedNear(from, to)
+	t.eachDispute(disputes, from, to, func(slot roster.Slot) { t.equivocator, t.conflicted = new(slot.Sensor), append(t.conflicted, slot) })
+	if len(runs) == 0 {
 		return
 	}
-	t.countWitnessed(d.Slot, true)
-	t.carried = append(t.carried, d.Slot)
-	t.answer.Gaps = append(excerpt.GrowGaps(t.answer.Gaps, 1), api.Gap{Sensor: sensor, Subregion: d.Subregion, From: at, To: at, Band: band, KM: km,
-		Cause: api.Undetermined, Reason: reasonCarried})
+	cutter, after, upTo, due := t.cutter(new(t.gapWindow())), stampOf(from), stampOf(to), stampOf(t.gapsUpTo())
+	for i := range runs {
+		r := &runs[i]
+		at := cutter.TimeOf(r, r.First)
+		if !r.Carried || at <= after || at > upTo || !cutter.Wants(r) {
+			continue
+		}
+		if r.KM == unplaced {
+			r = new(*r) // since a pending entry may point to it
+			t.placeRun(r)
+		}
+		if at > due {
+			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: int(r.Sensor), Subregion: t.part.Subregion, Time: at, Band: t.ledger.bands[t.Kind][r.Band], KM: r.Place()})
+		} else if t.countWitnessed(slotOfRun(r), true); !t.cutsView() {
+			t.carried = append(t.carried, *r)
+		}
+	}
 }
 
 // appendCarried is AppendHeard for the slots that were only carried. Their sensors have been out of sight,
@@ -247,7 +243,10 @@ func (l *Ledger) CarriedFrom(s int, from roster.Period, about int) (some []repor
 // dropCarried forgets a carried digest, now that a log has told the same.
 func (l *Ledger) dropCarried(c report.Claim) {
 	digests := l.carriedAt(c.Subregion, c.Period)
-	if i := slices.IndexFunc(digests, func(d report.Digest) bool { return d.Claim == c }); i >= 0 {
-		l.setCarried(c.Subregion, c.Period, slices.Concat(digests[:i], digests[i+1:]))
+	for i, end := l.digestsOf(digests, c.Sensor); i < end; i++ {
+		if digests[i].Claim == c {
+			l.setCarried(c.Subregion, c.Period, slices.Delete(digests, i, i+1))
+			return
+		}
 	}
 }

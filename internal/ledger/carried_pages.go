@@ -16,16 +16,12 @@ import (
 
 // A flood in an outage of days brings millions of carried digests. So, as with rows, only the recent and the changed stay in memory.
 
-// carriedPage is one subregion's carried digests of one period, in order of time. They are replaced, and never changed.
+// carriedPage is one subregion's carried digests of one period, in order of time. Only the writer changes them.
 type carriedPage struct {
 	period  roster.Period
 	digests []report.Digest
 	dirty   bool
-	// lists is nil unless the page is held.
-	lists *carriedLists
 }
-
-type carriedLists = [roster.Kinds]atomic.Pointer[carriedList]
 
 // carriedPages is a subregion's pages in memory.
 type carriedPages struct {
@@ -79,7 +75,7 @@ func (l *Ledger) setCarried(s int, period roster.Period, digests []report.Digest
 	if !sub.carried.held[period].dirty {
 		l.dirtyPages++
 	}
-	sub.carried.held[period], sub.dirty = carriedPage{period, digests, true, new(carriedLists)}, true
+	sub.carried.held[period], sub.dirty = carriedPage{period, digests, true}, true
 	sub.carried.lastRead.Store(nil)
 	if len(digests) == 0 {
 		sub.Carried.forget(period)
@@ -115,7 +111,7 @@ func (l *Ledger) saveCarried(changes []disk.Change, s int) []disk.Change {
 // saved lets go of the pages that are empty or before a period. The caller holds the write lock.
 func (c carriedPages) saved(oldest roster.Period) {
 	for period, p := range c.held {
-		if c.held[period] = (carriedPage{period, p.digests, false, new(carriedLists)}); period < oldest || len(p.digests) == 0 {
+		if c.held[period] = (carriedPage{period, p.digests, false}); period < oldest || len(p.digests) == 0 {
 			delete(c.held, period)
 		}
 	}
@@ -133,6 +129,6 @@ func (l *Ledger) loadCarried(s int, oldest roster.Period) {
 	}
 	l.loadTrails(s)
 	for period, digests := range l.carriedIn(s, run{oldest, roster.MaxPeriods}) {
-		sub.carried.held[period] = carriedPage{period: period, digests: digests, lists: new(carriedLists)}
+		sub.carried.held[period] = carriedPage{period: period, digests: digests}
 	}
 }

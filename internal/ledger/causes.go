@@ -50,7 +50,7 @@ func (l *Ledger) UnexplainedBut(s int, by roster.Time, limit int, within roster.
 
 // Deny records that primary and backup signed that these never reached them.
 func (l *Ledger) Deny(s int, slots []roster.Slot, denial Denial) {
-	l.mu.Lock()
+	l.mu.lockKeepingViews()
 	defer l.mu.Unlock()
 	for _, slot := range slots {
 		if slot.Period < l.floor {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/ledger/excerpt"
+	"example.com/levee/internal/ledger/query"
 )
 
 // Two windows cut a view's silences alike unless a silent sensor has a slot between their beginnings, or between their ends.
@@ -20,16 +21,17 @@ const firstKept, keptEvery = 4, 64
 // Fewer runs than fewestKept are cut in less time than a kept result takes to come from memory.
 const fewestKept = 3
 
-// cuttings is a view's state for that.
+// cuttings is a table's state for that.
 type cuttings struct {
 	kept atomic.Pointer[cutting]
 	made atomic.Uint32
 }
 
-// cutting is what cut returns for some windows, with no filter and nothing carried. It never changes.
+// cutting is what cutInOrder returns for some windows, with no filter. It never changes.
 type cutting struct {
 	periods  run
 	from, to phases
+	bands    [2]int
 	cuts     []excerpt.Cut
 	slots    int
 	text     excerpt.Cutting
@@ -53,21 +55,27 @@ func phasesLike(runs []excerpt.Silence, phase time.Duration) phases {
 	return like
 }
 
-func (c *cutting) serves(w *slotWindow) bool {
-	return c != nil && c.periods == w.periods && c.from.contains(w.fromPhase) && c.to.contains(w.toPhase)
+func (c *cutting) serves(w *slotWindow, bands [2]int) bool {
+	return c != nil && c.periods == w.periods && c.from.contains(w.fromPhase) && c.to.contains(w.toPhase) && c.bands == bands
 }
 
-// cutView is cut for the part's view, and counts the slots. The caller must not change the cuts.
-func (t *partBuilder) cutView(w slotWindow) (source excerpt.Source, cuts []excerpt.Cut) {
-	all, runs := &t.viewed.cuttings, t.viewed.listed.Runs
-	plain := len(runs) >= fewestKept && len(t.carried) == 0 && t.Filter.IsZero()
-	source.Silences = &t.viewed.listed
-	if c := all.kept.Load(); plain && c.serves(&w) {
+// cutView is cutInOrder for the part's view. The caller must not change the cuts.
+func (t *partBuilder) cutView() (source excerpt.Source, cuts []excerpt.Cut) {
+	all, runs, window := &t.view.cuttings, t.view.Runs, t.gapWindow()
+	source.Silences = &t.view.Silences
+	if len(runs) < fewestKept || !t.Filter.IsZero() || window.SilentFrom != window.From {
+		return source, t.cutInOrder(runs, &window)
+	}
+	w, bands := t.ledger.slotWindow(query.Instant(window.From), query.Instant(window.To)), [2]int{}
+	if t.view.anyCarried {
+		bands = [2]int{window.LowestBand, window.HighestBand}
+	}
+	if c := all.kept.Load(); c.serves(&w, bands) {
 		source.Cutting, t.part.Silent = &c.text, c.slots
 		return source, c.cuts
 	}
-	if cuts, t.part.Silent = t.cut(runs, w); plain && all.made.Add(1)%keptEvery == firstKept {
-		all.kept.Store(&cutting{periods: w.periods, from: phasesLike(runs, w.fromPhase), to: phasesLike(runs, w.toPhase), cuts: slices.Clone(cuts), slots: t.part.Silent})
+	if cuts = t.cutInOrder(runs, &window); all.made.Add(1)%keptEvery == firstKept {
+		all.kept.Store(&cutting{periods: w.periods, from: phasesLike(runs, w.fromPhase), to: phasesLike(runs, w.toPhase), bands: bands, cuts: slices.Clone(cuts), slots: t.part.Silent})
 	}
 	return source, cuts
 }

@@ -56,9 +56,6 @@ type blockExcerpt struct {
 	used atomic.Bool
 	// noted lists the pages with notes or conflicts, by their place in the block.
 	noted []uint8
-	// notes counts those of all the pages, and places has their positions once a query has needed any.
-	notes  int
-	places atomic.Pointer[notePlaces]
 	// Run has the rows whose values are in range, unless the excerpt is dense. The block began at beganMillis.
 	excerpt.Run
 	dense       bool
@@ -277,7 +274,7 @@ func (t *partBuilder) makeExcerpt(first, last roster.Period, values roster.Range
 		}
 		e.pages[i], e.rows[i], e.before[i+1] = p, p.Rows[t.Kind], e.before[i]+int32(len(p.Rows[t.Kind]))
 		if len(p.Notes)+len(p.Conflicts) > 0 {
-			e.noted, e.notes = append(e.noted, uint8(i)), e.notes+len(p.Notes)
+			e.noted = append(e.noted, uint8(i))
 		}
 		startMillis := e.beganMillis + int64(i)*l.plan.Period.Milliseconds()
 		if len(found) <= mostRows {
@@ -305,15 +302,10 @@ func (t *partBuilder) readExcerpt(e *blockExcerpt, periods run) {
 	} else if first, end := e.upTo(span.from), e.upTo(span.to); first < end {
 		t.appendRun(excerpt.Run{Places: e.Places, Rows: e.Rows[first:end]})
 	}
-	if len(e.noted) == 0 {
-		return
-	}
-	kept := t.keptPlaces(e)
 	for _, i := range e.noted {
 		if period := e.first + roster.Period(i); periods.First <= period && period <= periods.Last {
-			t.readNotes(e.pages[i], e.rows[i], plan.PeriodStart(period), kept)
+			t.readNotes(e.pages[i], e.rows[i], plan.PeriodStart(period), t.keptPlaces(e.pages[i]))
 		}
-		kept = kept[len(e.pages[i].Notes):]
 	}
 }
 

@@ -177,10 +177,8 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 	for i := range l.tagRings {
 		l.tagRings[i].Ring = authority.Ring()
 	}
-	for kind, scale := range plan.Scales {
-		for band := range roster.Band(scale.Bands()) {
-			l.bands[kind] = append(l.bands[kind], query.Edges(scale.Range(band)))
-		}
+	for kind := range plan.Scales {
+		l.bands[kind] = query.BandsOf(&plan.Scales[kind])
 	}
 	l.subregions, l.views = make([]subregionState, l.paged.Len()), make([][roster.Kinds]views, l.paged.Len())
 	if blob := d.Get(floorKey); blob != nil {

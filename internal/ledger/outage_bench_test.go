@@ -41,7 +41,7 @@ func BenchmarkOutage(b *testing.B) {
 		for _, s := range q.Subregions {
 			_, _ = o.CountPart(a, q, s, sound, func() error { return nil })
 		}
-		gaps = len(a.Gaps)
+		gaps = len(a.Gaps) + a.Unlisted.InSheets()
 		query.Abridge(o.Plan(), &q, a)
 		bytes = len(join.AppendPacked(nil, a, nil))
 	})
@@ -52,7 +52,7 @@ func BenchmarkOutage(b *testing.B) {
 		a.Sheets = nil // the feed has kept them
 		o.AppendParts(a, q)
 		query.ConcludeRound(o.Plan(), api.Query{}, a, false)
-		gaps = len(a.Gaps)
+		gaps = len(a.Gaps) + a.Unlisted.InSheets()
 		feed.Confirm(feed.Begin(), a)
 	})
 }
@@ -61,14 +61,13 @@ func BenchmarkOutage(b *testing.B) {
 // Half a second passes between two rounds.
 func BenchmarkOutageBetweenProcesses(b *testing.B) {
 	for _, end := range []string{"shard", "gateway"} {
-		b.Run(end+"/listed", func(b *testing.B) { roundsBetweenProcesses(b, end, false) })
-		b.Run(end+"/in sheets", func(b *testing.B) { roundsBetweenProcesses(b, end, true) })
+		b.Run(end, func(b *testing.B) { roundsBetweenProcesses(b, end) })
 	}
 }
 
-func roundsBetweenProcesses(b *testing.B, timed string, inSheets bool) {
+func roundsBetweenProcesses(b *testing.B, timed string) {
 	o, a := ledger.NewCutFlood(b, 200, 200), new(api.Answer)
-	var feed query.Feed
+	feed := query.Feed{Choice: new(o.Alarming()).Choice(o.Plan())}
 	var reply []byte
 	at := func(place string) {
 		if b.StopTimer(); place == timed {
@@ -85,15 +84,14 @@ func roundsBetweenProcesses(b *testing.B, timed string, inSheets bool) {
 		o.AppendParts(a, q)
 		at("shard")
 		o.AppendParts(a, q)
-		if a.Sheets = nil; inSheets {
-			query.Abridge(o.Plan(), &q, a)
-		}
+		a.Sheets = nil
+		query.Abridge(o.Plan(), &q, a)
 		reply = packed.AppendAnswer(reply[:0], a)
 
 		at("gateway")
 		_, err := packed.ReadAnswer(reply, a)
 		if err == nil {
-			a.GapSheets, err = sheet.RestoreGaps(a.GapSheets, held)
+			a.GapSheets, err = sheet.Restore(a.GapSheets, held)
 		}
 		if err != nil {
 			b.Fatal(err)

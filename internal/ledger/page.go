@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/levee/internal/proto/codec"
@@ -26,6 +27,7 @@ type page struct {
 	// shared is set if the page is not the ledger's own to change: it is empty, or from segments.
 	shared bool
 	sheets madeSheets
+	places atomic.Pointer[notePlaces]
 }
 
 // slotKey identifies a slot within its page. The bits are the sensor's phase in milliseconds
@@ -189,6 +191,7 @@ func (l *Ledger) edit(s int, period roster.Period) *page {
 func (l *Ledger) editFound(s int, period roster.Period, p *page) *page {
 	l.dropExcerpts(s, period)
 	p.sheets.drop()
+	p.places.Store(nil)
 	l.touch(s, period)
 	if !p.dirty {
 		if p.shared {

@@ -37,8 +37,6 @@ type partBuilder struct {
 	shelving shelving
 
 	findings
-	// carried are the slots that are gaps with a band only because their digests were carried.
-	carried []roster.Slot
 	// excused are the silences of retired sensors.
 	excused []silence
 	// whole is set if the present chunk is the part's only one.
@@ -97,15 +95,15 @@ func (l *Ledger) takeBuilder(a *api.Answer, shared *excerpt.List, q *query.Query
 }
 
 func (t *partBuilder) putBack() {
-	*t = partBuilder{ahead: prefetcher{batch: t.ahead.batch}, found: t.found, carried: t.carried[:0],
-		silentGaps: silentGaps{silent: t.silent[:0], cutRoom: t.cutRoom}, excused: t.excused[:0], naming: naming{witnessed: t.witnessed[:0], named: t.named[:0], open: t.open[:0], closed: t.closed}}
+	*t = partBuilder{ahead: prefetcher{batch: t.ahead.batch}, found: t.found,
+		silentGaps: silentGaps{silent: t.silent[:0], carried: t.carried[:0], cutRoom: t.cutRoom}, excused: t.excused[:0], naming: naming{witnessed: t.witnessed[:0], named: t.named[:0], open: t.open[:0], closed: t.closed}}
 	partBuilders.Put(t)
 }
 
 // begin sets out on a part. Only one that was whole, and not bordering, may have come before.
 func (t *partBuilder) begin(s int) {
 	t.part, t.findings = api.Part{Subregion: s}, findings{firstGap: len(t.answer.Gaps), firstPending: len(t.answer.Pending)}
-	t.carried, t.excused, t.named, t.open, t.viewed = t.carried[:0], t.excused[:0], t.named[:0], t.open[:0], nil
+	t.carried, t.excused, t.named, t.open, t.view = t.carried[:0], t.excused[:0], t.named[:0], t.open[:0], nil
 	t.bordering, t.gained, t.unseen = slices.Contains(t.Bordering, s), t.gained[:0], t.Meanwhile
 }
 
@@ -166,13 +164,11 @@ func (t *partBuilder) readLocked(periods run) (next roster.Period) {
 	next = t.readRows(periods)
 	t.whole = next > periods.Last && periods.First <= max(0, t.ledger.plan.PeriodAt(t.From))
 	periods.Last = next - 1
-	t.readCarried(periods)
+	from, to := max(t.From, t.ledger.plan.PeriodStart(periods.First)-1), min(t.To, t.ledger.plan.PeriodStart(periods.Last+1)-1)
+	t.view = nil
+	t.readCarried(from, to)
 	t.nameCounted(periods)
-	from := max(t.From, t.Deleted-1, t.ledger.plan.PeriodStart(periods.First)-1)
-	to := min(t.To, t.Watermark, t.ledger.plan.PeriodStart(periods.Last+1)-1)
-	if from < to {
-		t.readSilences(from, to)
-	}
+	t.readSilences(from, min(to, t.Watermark))
 	return next
 }
 
@@ -386,7 +382,7 @@ func (t *partBuilder) readNote(n *note, taken roster.Time, recovered bool, kept 
 	slot := roster.Slot{Sensor: n.Key.sensor(), Period: t.ledger.plan.PeriodAt(taken)}
 	if taken > t.gapsUpTo() {
 		if inRange && n.missing() {
-			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: *band, KM: t.places.recall(slot, kept)})
+			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: *band, KM: t.recall(slot, kept)})
 		}
 		return
 	}
@@ -396,7 +392,7 @@ func (t *partBuilder) readNote(n *note, taken roster.Time, recovered bool, kept 
 		t.withheld++
 	}
 	if inRange || t.AllGaps {
-		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: band, KM: t.places.recall(slot, kept),
+		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: band, KM: t.recall(slot, kept),
 			Witnesses: len(n.Witnesses), Recovered: recovered, OutOfRange: !inRange}
 		if !n.missing() {
 			gap.Value = new(n.Value.Float())

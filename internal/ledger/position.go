@@ -133,13 +133,6 @@ func (l *locator) stillNear(slot roster.Slot) *float64 {
 	return l.lastKnown(slot)
 }
 
-// place finds a silence's km, which is the same for all its slots.
-func (l *locator) place(s *silence) {
-	if !s.placed {
-		s.km, s.placed = l.lastKnown(roster.Slot{Sensor: s.sensor, Period: s.First}), true
-	}
-}
-
 // lastKnown returns the km of the sensor's newest delivered reading at or
 // before a slot, or nil if none is near.
 func (l *locator) lastKnown(slot roster.Slot) *float64 {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/availability"
+	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/ledger/rate"
 	"example.com/levee/internal/proto/roster"
@@ -235,17 +236,17 @@ func (tt *trendBuilder) addBand(step *stepCounts, band roster.Band) {
 func (tt *trendBuilder) addCarried(from, to roster.Time) {
 	t := &tt.tally
 	t.carried = t.carried[:0]
-	t.eachCarriedNear(from, to, func(d *carriedEntry) {
-		step := tt.stepAt(d.taken)
-		if d.disputed {
-			step.equivocator = new(d.Sensor)
+	t.places = locator{Ledger: t.ledger}
+	runs, disputes := t.carriedNear(from, to)
+	t.eachDispute(disputes, from, to, func(slot roster.Slot) { tt.stepAt(t.ledger.plan.TimeOf(slot)).equivocator = new(slot.Sensor) })
+	for i := range runs {
+		r, slot := &runs[i], slotOfRun(&runs[i])
+		if taken := t.ledger.plan.TimeOf(slot); r.Carried && from < taken && taken <= to && t.Filter.Wants(slot.Sensor) {
+			tt.addGap(tt.stepAt(taken), r.Band)
+			tt.worst.addBanded(t, slot, r.Band, func(g *api.Gap) { g.Cause, g.Reason = api.Undetermined, excerpt.ReasonCarried })
+			t.carried = append(t.carried, *r)
 		}
-		if d.Subregion == t.part.Subregion {
-			tt.addGap(step, d.Band)
-			tt.worst.addBanded(t, d.Slot, d.Band, func(g *api.Gap) { g.Cause, g.Reason = api.Undetermined, reasonCarried })
-			t.carried = append(t.carried, d.Slot)
-		}
-	})
+	}
 }
 
 func (tt *trendBuilder) trend() api.Trend {

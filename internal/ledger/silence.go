@@ -48,13 +48,18 @@ func (l *Ledger) HasSilence(q *query.Query, s int) bool {
 type charge func(id roster.SensorID, q silentRun, s int, window run) run
 
 func (l *Ledger) silencesWhere(found []silence, where charge, s int, kind roster.Kind, from, to roster.Time) []silence {
+	return l.silencesIn(found, where, allBeats, s, kind, from, to)
+}
+
+// silencesIn is silencesWhere for the sensors of some beats.
+func (l *Ledger) silencesIn(found []silence, where charge, of beatSet, s int, kind roster.Kind, from, to roster.Time) []silence {
 	for home := range l.plan.Around(s).All {
 		sub := l.subregion(home)
 		if sub.heard[kind].covers(from, to) {
 			continue
 		}
 		for i := range sub.index[kind] {
-			if w := &sub.index[kind][i]; !w.covers(from, to) {
+			if w := &sub.index[kind][i]; !w.covers(from, to) && (of == allBeats || of.has(l.beatOf(w.id))) {
 				found = l.silencesOf(found, where, sub, w, s, l.slotsOf(w.id, from, to))
 			}
 		}

@@ -5,13 +5,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/proto/roster"
 )
 
 // Finding a part's silences means looking at every sensor that can reach it, and working out where each silent one
 // can have been. That hardly depends on the query. So the first to ask about the recent past leaves a view, from
-// which later ones only cut their windows.
+// which later ones only cut their windows. The view that parts list their gaps from is in gap_view.go.
 //
 // Invariant: a view is used only while the ledger is as it was when the view was made.
 
@@ -22,20 +21,17 @@ const viewAhead = 2 * time.Second
 type views struct {
 	// changes counts those to the sensors that can reach the subregion.
 	changes uint64
-	// silent is of the silences that a part lists, and obstacles of what holds back a watermark.
-	// counted is of those that a series counts. They need no places, and go much further back.
-	silent, obstacles, counted atomic.Pointer[view]
+	gaps    gapViews
+	// obstacles is of what holds back a watermark. counted is of the silences that a series counts. They need no places, and go much further back.
+	obstacles, counted atomic.Pointer[view]
 }
 
-// view is the silences or the obstacles in since < time <= until. It never changes, but for its cuttings.
+// view is the silences or the obstacles in since < time <= until. It never changes.
 type view struct {
 	epoch, changes  uint64
 	since, until    roster.Time
 	obstacles       []obstacle
 	silent, excused []silence
-	// listed is silent again, as parts list it.
-	listed   excerpt.Silences
-	cuttings cuttings
 }
 
 func (l *Ledger) viewsOf(s int, kind roster.Kind) *views { return &l.views[s-l.paged.First][kind] }
@@ -43,8 +39,19 @@ func (l *Ledger) viewsOf(s int, kind roster.Kind) *views { return &l.views[s-l.p
 // endViews must follow each change to a sensor's track or orders.
 func (l *Ledger) endViews(id roster.SensorID) {
 	home, _ := l.plan.Home(id)
+	kind, beat := l.plan.Kind(id), l.beatOf(id)
 	for s := range l.plan.Around(home).All {
-		l.viewsOf(s, l.plan.Kind(id)).changes++
+		all := l.viewsOf(s, kind)
+		all.changes++
+		all.gaps.mark(beat)
+	}
+}
+
+// markBeat must follow the entry of a sensor's carried digest, which may dispute one next door.
+func (l *Ledger) markBeat(id roster.SensorID) {
+	home, _ := l.plan.Home(id)
+	for s := range l.plan.Around(home).All {
+		l.viewsOf(s, l.plan.Kind(id)).gaps.mark(l.beatOf(id))
 	}
 }
 
@@ -113,23 +120,26 @@ func (l *Ledger) appendCut(found, all []silence, from, to roster.Time) []silence
 
 // readSilences adds a part's silent and excused slots in from < time <= to.
 func (t *partBuilder) readSilences(from, to roster.Time) {
-	l, s, due := t.ledger, t.part.Subregion, min(to, t.gapsUpTo())
-	if from < t.Watermark.Add(-Recent) {
+	if max(from, t.Deleted-1) >= to {
+		return
+	}
+	if t.view == nil {
+		t.view = t.viewOf(from, to) // as for the carried slots, of which none is deleted
+	}
+	l, s, from, due := t.ledger, t.part.Subregion, max(from, t.Deleted-1), min(to, t.gapsUpTo())
+	if t.view == nil {
 		t.excused, t.silent = l.excusedSilences(t.excused, s, t.Kind, from, to), l.silencesWhere(t.silent, t.charge, s, t.Kind, from, due)
 		return
 	}
-	all := l.viewsOf(s, t.Kind)
-	v := all.covering(&all.silent, l.mu.epoch, from, to, 2*Recent, func(v *view) {
-		v.excused, v.silent = l.excusedSilences(nil, s, t.Kind, v.since, v.until), l.silences(nil, s, t.Kind, v.since, v.until)
-		for i := range v.silent {
-			t.places.place(&v.silent[i])
+	if t.excused = l.appendCut(t.excused, t.view.excused, from, to); t.cutsView() {
+		return
+	}
+	w := l.slotWindow(from, due)
+	for i := range t.view.Runs {
+		r := &t.view.Runs[i]
+		if slots := w.at(r.Phase).within(run{r.First, r.Last}); !r.Carried && !slots.empty() {
+			t.silent = append(t.silent, silence{sensor: roster.SensorID(r.Sensor), placed: true, run: slots, km: r.Place()})
 		}
-		v.listed.Subregion, v.listed.Runs = s, t.tabulate(nil, v.silent)
-	})
-	if t.excused = l.appendCut(t.excused, v.excused, from, to); t.whole {
-		t.viewed, t.viewedFrom, t.viewedTo = v, from, due
-	} else {
-		t.silent = l.appendCut(t.silent, v.silent, from, due)
 	}
 }
 
@@ -145,40 +155,4 @@ func (t *partBuilder) findSilences(from, to roster.Time) {
 		v.excused, v.silent = l.excusedSilences(nil, s, t.Kind, v.since, v.until), l.silences(nil, s, t.Kind, v.since, v.until)
 	})
 	t.excused, t.silent = l.appendCut(t.excused, v.excused, from, to), l.appendCut(t.silent[:0], v.silent, from, due)
-}
-
-// notePlaces has where the sensor of each of an excerpt's notes was last known to be. Each takes a search of
-// several pages, so it is kept for as long as a view would be.
-type notePlaces struct {
-	epoch, changes uint64
-	kept           []keptKM
-}
-
-// keptKM is nil until the search has been made.
-type keptKM = atomic.Pointer[float64]
-
-// nowhere is the keptKM of a search that found nothing.
-var nowhere = new(float64)
-
-func (t *partBuilder) keptPlaces(e *blockExcerpt) []keptKM {
-	p, epoch, changes := e.places.Load(), t.ledger.mu.epoch, t.ledger.viewsOf(t.part.Subregion, t.Kind).changes
-	if p == nil || p.epoch != epoch || p.changes != changes {
-		p = &notePlaces{epoch, changes, make([]keptKM, e.notes)}
-		e.places.Store(p)
-	}
-	return p.kept
-}
-
-// recall is lastKnown. It keeps the result in the first of some places, if there are any.
-func (l *locator) recall(slot roster.Slot, kept []keptKM) *float64 {
-	if len(kept) == 0 {
-		return l.lastKnown(slot)
-	}
-	if kept[0].Load() == nil {
-		kept[0].Store(cmp.Or(l.lastKnown(slot), nowhere))
-	}
-	if km := kept[0].Load(); km != nowhere {
-		return km
-	}
-	return nil
 }

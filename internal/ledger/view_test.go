@@ -93,7 +93,7 @@ func TestViewsChangeNoSilence(t *testing.T) {
 			part.readSilences(from, to)
 			silent := l.silences(nil, s, kind, from, to)
 			for i := range silent {
-				(&locator{Ledger: l}).place(&silent[i])
+				silent[i].placed, silent[i].km = true, (&locator{Ledger: l}).lastKnown(roster.Slot{Sensor: silent[i].sensor, Period: silent[i].First})
 			}
 			for name, both := range map[string][2][]silence{
 				"silent":  {part.silent, silent},

@@ -35,7 +35,7 @@ func (l *Ledger) warm(q *query.Query, subregions []int) {
 	excerpts = slices.DeleteFunc(excerpts, func(e *blockExcerpt) bool { return e == nil })
 	kept := make([]*cutting, 0, warmParts)
 	for _, s := range subregions {
-		if v := l.viewsOf(s, q.Kind).silent.Load(); v != nil {
+		if v := l.viewsOf(s, q.Kind).gaps.short.Load(); v != nil {
 			sum, kept = sum+int(v.epoch)+len(v.excused), append(kept, v.cuttings.kept.Load())
 		}
 	}

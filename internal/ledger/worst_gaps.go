@@ -97,11 +97,13 @@ func (w *worstGaps) longestSilences(t *partBuilder) (gaps []api.Gap, slots int) 
 		return nil, 0
 	}
 	all := excerpt.Silences{Subregion: t.part.Subregion, Runs: t.tabulate(nil, w.silences)}
-	t.carried = nil // they have been cut out already
-	cuts, slots := t.cut(all.Runs, t.ledger.slotWindow(t.silentFrom(), t.To))
-	slices.SortStableFunc(cuts, func(a, b excerpt.Cut) int { return cmp.Compare(b.To-b.From, a.To-a.From) })
+	cutter := t.cutter(&api.GapWindow{SilentFrom: stampOf(t.silentFrom()), To: stampOf(t.To)}) // the carried slots have been cut out already
+	cuts, slots := cutter.Append(nil, all.Runs)
+	slices.SortStableFunc(cuts, func(a, b excerpt.Cut) int {
+		return cmp.Or(cmp.Compare(b.To-b.From, a.To-a.From), cmp.Compare(a.From, b.From))
+	})
 	for _, c := range cuts[:min(len(cuts), mostGapsOfASort)] {
-		t.placeAll(all.Runs[c.Run:][:1])
+		t.lockAndPlace(all.Runs[c.Run:][:1])
 		gaps = append(gaps, all.Gap(c))
 	}
 	return gaps, slots

@@ -189,7 +189,7 @@ func (x *joining) add(share query.ShardSplit, result *gateway.Result, reply *gat
 }
 
 // listed is Entries with the gaps in sheets, since a stream's first answer lists them all.
-func listed(a *api.Answer, rows *excerpt.List) int { return Entries(a, rows) + a.Unlisted.InSheets }
+func listed(a *api.Answer, rows *excerpt.List) int { return Entries(a, rows) + a.Unlisted.InSheets() }
 
 // growth is about the most memory that a byte of a reply takes once it is unpacked.
 func (x *joining) growth() int64 {

@@ -41,7 +41,7 @@ func TestGapsBeyondTheLimitOfAnAnswerThatIsDueCostOnlyTheirShard(t *testing.T) {
 	s := newShards(4)
 	s.parts = func(shard int, a *api.Answer, _ *excerpt.List) {
 		if shard == 1 || shard == 2 {
-			a.Unlisted.InSheets = 60
+			a.Unlisted.Sheeted = []api.SheetedPart{{Gaps: 60}}
 		}
 	}
 	a, err := s.joinWhenDue(100)

@@ -216,7 +216,7 @@ func TestRowsKeepTheirOrderHoweverTheyTravel(t *testing.T) {
 func TestGapsInSheetsCountAgainstAnAnswersLimit(t *testing.T) {
 	for each, refused := range map[int]bool{1 << 19: false, 1<<19 + 1: true} {
 		s := newShards(2)
-		s.parts = func(_ int, a *api.Answer, _ *excerpt.List) { a.Unlisted.InSheets = each }
+		s.parts = func(_ int, a *api.Answer, _ *excerpt.List) { a.Unlisted.Sheeted = []api.SheetedPart{{Gaps: each}} }
 		_, err := s.join(nil)
 		if p, isProblem := errors.AsType[*api.Problem](err); refused != (isProblem && p.Type == api.TooManyProblem) {
 			t.Errorf("with %d gaps in each shard: %v", each, err)

@@ -69,7 +69,7 @@ var plants = []plant{
 	}},
 	{"silence/never-audible", "die together", []edit{{"alarm/watch/audible.go", "e.looked == 0,", "true,"}}},
 	{"place/km-is-off", "where the sensor was", []edit{{"proto/roster/km.go", "float64(x)+0.5", "float64(x)+4.5"}}},
-	{"place/filter-drops-silence", "gap", []edit{{"ledger/silent_gaps.go", "filtered && !t.Filter.Wants(roster.SensorID(r.Sensor))", "filtered"}}},
+	{"place/filter-drops-silence", "gap", []edit{{"ledger/excerpt/cutter.go", "|| c.Sensors.Contains(int(r.Sensor))", "|| r.Carried && c.Sensors.Contains(int(r.Sensor))"}}},
 
 	{"stream/pending-outlives-its-reading", "gaps and pending entries", []edit{{"ledger/query/feed.go", "change = f.standing.changeTo(&next)", "change = f.standing.changeTo(&next)\nchange.Gone.Pending = nil"}}},
 	{"stream/only-news-brings-rows", "promise 1", []edit{{"ledger/query/feed.go", "change = f.standing.changeTo(&next)", "next.cursor.Sheets, next.cursor.To = f.standing.cursor.Sheets, f.standing.cursor.To\nnext.Readings = slices.DeleteFunc(slices.Clone(f.standing.Readings), func(r api.Reading) bool { return r.Time <= next.From })\nchange = f.standing.changeTo(&next)"}}},

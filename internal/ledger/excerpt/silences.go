@@ -1,6 +1,7 @@
 package excerpt
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sync"
@@ -9,29 +10,62 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// ReasonSilent is that of every gap that is a silence.
-const ReasonSilent = "silent: neither the reading nor a digest of it has arrived"
+// ReasonSilent is that of every gap that is a silence, and ReasonCarried that of every slot that is known only by a carried digest.
+const (
+	ReasonSilent  = "silent: neither the reading nor a digest of it has arrived"
+	ReasonCarried = "its digest was carried along the levee, and no storage node is known to hold the reading"
+)
 
 // About what a Silence keeps in memory with its text, and a Cut.
 const silenceBytes, cutBytes = 128, 32
 
 // GapTextBytes is rather more than the whole text of a usual Cut.
-const GapTextBytes = 240
+const GapTextBytes = 280
 
-// Silences is those of one subregion, in order of phase, sensor and time. Once it is in a List, its exported fields never change.
+// Silences is those of one subregion and kind, in the order of CompareSilences. Once an answer has one of their gaps, the exported fields never change.
 type Silences struct {
 	Subregion int
 	Runs      []Silence
-	written   sync.Once
-	text      Text
+	// Bands has the edges of each of the kind's.
+	Bands   []api.Band
+	written sync.Once
+	text    Text
 }
 
-// Silence is a run of one sensor's slots of which nothing is known.
+// Silence is a run of one sensor's slots of which no log tells. If it is Carried, it is one slot, whose Band is known.
+// Such a slot usually lies in one of the other runs too, since it stays silent for a query that does not want its band.
 type Silence struct {
 	// Phase is in milliseconds.
 	Sensor, Phase int32
 	First, Last   roster.Period
-	KM            *float64
+	// KM is where the sensor was last known to be, or Nowhere.
+	KM      float64
+	Band    roster.Band
+	Carried bool
+}
+
+// Nowhere is the KM of a sensor whose place is unknown.
+const Nowhere = -1
+
+// Place returns the KM as a gap has it.
+func (s *Silence) Place() *float64 {
+	if s.KM == Nowhere {
+		return nil
+	}
+	return &s.KM
+}
+
+// CompareSilences orders them by phase. Within a phase the carried slots come first, and then sensor, time and band decide.
+func CompareSilences(a, b Silence) int {
+	switch {
+	case a.Phase != b.Phase:
+		return int(a.Phase - b.Phase)
+	case a.Carried && !b.Carried:
+		return -1
+	case b.Carried && !a.Carried:
+		return 1
+	}
+	return cmp.Or(int(a.Sensor-b.Sensor), cmp.Compare(a.First, b.First), int(a.Band)-int(b.Band))
 }
 
 // Cut is as much of a Silence as an answer lists.
@@ -39,11 +73,17 @@ type Cut struct {
 	From, To api.Time
 	// Run is its place in the Silences. It follows After of the answer's own Gaps.
 	Sensor, Run, After int32
+	Carried            bool
 }
 
 // Gap returns a cut in full.
 func (s *Silences) Gap(c Cut) api.Gap {
-	return api.Gap{Sensor: int(c.Sensor), Subregion: s.Subregion, From: c.From, To: c.To, Cause: api.Undetermined, Reason: ReasonSilent, KM: s.Runs[c.Run].KM}
+	r := &s.Runs[c.Run]
+	g := api.Gap{Sensor: int(c.Sensor), Subregion: s.Subregion, From: c.From, To: c.To, Cause: api.Undetermined, Reason: ReasonSilent, KM: r.Place()}
+	if r.Carried {
+		g.Reason, g.Band = ReasonCarried, &s.Bands[r.Band]
+	}
+	return g
 }
 
 // MergeInto puts some cuts among an answer's gaps.
@@ -63,7 +103,8 @@ func (s *Silences) merge(gaps []api.Gap, own int, cuts []Cut) (left int) {
 	return own
 }
 
-// Text has what stands before and after the times of each run, however it is cut.
+// Text has what stands before and after the times of each run, however it is cut. It has nothing of a carried slot,
+// since a table with those changes more often than it is written out.
 type Text struct {
 	all  []byte
 	ends []int32
@@ -77,12 +118,15 @@ func (t *Text) Around(run int32) (before, after []byte) {
 
 // Text is written once. All callers must give the same functions.
 func (s *Silences) Text(before, after func([]byte, *api.Gap) []byte) *Text {
+	const usualRuns = 256
 	s.written.Do(func() {
-		t, g := Text{make([]byte, 0, 72*len(s.Runs)), make([]int32, 1, 2*len(s.Runs)+1)}, new(api.Gap)
+		t, g := Text{make([]byte, 0, 72*min(len(s.Runs), usualRuns)), make([]int32, 1, 2*len(s.Runs)+1)}, new(api.Gap)
 		for i, r := range s.Runs {
 			*g = s.Gap(Cut{Sensor: r.Sensor, Run: int32(i)})
 			for _, write := range [...]func([]byte, *api.Gap) []byte{before, after} {
-				t.all = write(t.all, g)
+				if !r.Carried {
+					t.all = write(t.all, g)
+				}
 				t.ends = append(t.ends, int32(len(t.all)))
 			}
 		}

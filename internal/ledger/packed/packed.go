@@ -36,33 +36,6 @@ func ReadAnswer(packed []byte, a *api.Answer) (rest []byte, _ error) {
 	return p.buf[p.at:], nil
 }
 
-// AppendGaps appends some gaps by themselves.
-func AppendGaps(buf []byte, gaps []*api.Gap) []byte {
-	p, last := packer{buf: buf}, &api.Gap{}
-	p.length(len(gaps))
-	for _, g := range gaps {
-		p.gap(g, last)
-		last = g
-	}
-	return p.buf
-}
-
-// ReadGaps appends to a list those that AppendGaps has packed. It ignores what follows them.
-func ReadGaps(gaps []api.Gap, packed []byte) ([]api.Gap, error) {
-	p, last := packer{buf: packed, reads: true}, &api.Gap{}
-	n := p.length(0)
-	gaps = excerpt.GrowGaps(gaps, n)
-	for range n {
-		gaps = append(gaps, api.Gap{})
-		p.gap(&gaps[len(gaps)-1], last)
-		last = &gaps[len(gaps)-1]
-	}
-	if p.broken {
-		return nil, errNotPacked
-	}
-	return gaps, nil
-}
-
 // packer appends to buf, or reads from it. Both take the same walk, so they cannot disagree.
 type packer struct {
 	buf           []byte
@@ -150,7 +123,14 @@ func (p *packer) unlisted(u *api.Unlisted) {
 		p.counts(&n.Gaps, &n.Banded, &n.Recovered, &n.Pending)
 	})
 	t := &u.Totals
-	p.counts(&t.Expected, &t.Delivered, &t.WitnessedOnly, &t.Silent, &t.OutOfRange, &u.InSheets)
+	p.counts(&t.Expected, &t.Delivered, &t.WitnessedOnly, &t.Silent, &t.OutOfRange)
+	packList(p, &u.Sheeted, func(part, last *api.SheetedPart) {
+		packStep(p, &part.Subregion, last.Subregion)
+		packStep(p, &part.From, last.From)
+		packStep(p, &part.SilentFrom, part.From)
+		packStep(p, &part.To, last.To)
+		p.counts(&part.LowestBand, &part.HighestBand, &part.Gaps, &part.Carried)
+	})
 	packStep(p, &u.Newest, 0)
 }
 

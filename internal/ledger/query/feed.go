@@ -28,7 +28,7 @@ type Round uint64
 type Feed struct {
 	// AllParts is as in api.StreamQuery.
 	AllParts bool
-	// Choice is from Query.Choice. It may be nil if no answer has Sheets.
+	// Choice is from Query.Choice. It may be nil if no answer has Sheets or GapSheets.
 	Choice *sheet.Choice
 
 	// standing is empty before the first Confirm.
@@ -67,12 +67,12 @@ func (q *Query) Choice(plan *roster.Plan) *sheet.Choice {
 	return &sheet.Choice{Plan: plan, Values: q.Values, Sensors: q.Filter.Sensors, KM: q.Filter.KM}
 }
 
-// ConcludeRound is Conclude for a round. Unless its totals are wanted, it leaves out the heading, which costs as much as the gaps do.
+// ConcludeRound is Conclude for a round, whose GapSheets must have been restored. Unless its totals are wanted, it leaves out the heading, which needs every gap.
 func ConcludeRound(plan *roster.Plan, q api.Query, a *api.Answer, totalsWanted bool) {
 	if totalsWanted {
 		Conclude(plan, q, a)
 	} else {
-		reconcile(api.Time(plan.Period.Milliseconds()), a, nil)
+		reconcile(plan, a, nil)
 	}
 }
 
@@ -89,7 +89,7 @@ func (f *Feed) GapSheets() []sheet.Sheet { return f.standing.GapSheets }
 func (f *Feed) Snapshot() *Snapshot {
 	s := &Snapshot{Head: new(api.Answer), cursor: f.standing.cursor}
 	head := *f.Head()
-	head.Gaps, head.GapSheets = f.standing.allGaps(), nil
+	head.Gaps, head.GapSheets, head.Unlisted = f.standing.allGaps(), nil, api.Unlisted{}
 	_ = s.Head.Apply(api.Event{Answer: &head}) // it copies the lists, and sorts them
 	return s
 }

@@ -52,11 +52,14 @@ func TestTotalsCountEachSilentSlotOnce(t *testing.T) {
 	for range 3000 {
 		var a api.Answer
 		var shared []excerpt.Cut
+		scale := []int{1, 3, 15}[r.IntN(3)] // the longer windows go beyond a sensor's recent slots
 		listed, known := map[[2]int]bool{}, map[[2]int]bool{}
 		for range r.IntN(60) {
-			sensor, from, into := r.IntN(30)*64, api.Time(r.IntN(20)), listed
-			to := from + api.Time(r.IntN(6))
-			switch r.IntN(8) {
+			sensor, from, into := r.IntN(30)*64, api.Time(r.IntN(20*scale)), listed
+			to := from + api.Time(r.IntN(6*scale))
+			switch r.IntN(9) {
+			case 8:
+				to, into, shared = from, known, append(shared, excerpt.Cut{Sensor: int32(sensor), From: from, To: from, Carried: true})
 			case 0:
 				to, into, a.Gaps = from, known, append(a.Gaps, api.Gap{Sensor: sensor, From: from, To: from, Band: new(api.Band)})
 			case 1:

@@ -31,11 +31,11 @@ type Query struct {
 	AllGaps bool
 	// CountUpTo, unless it is zero, has the rows up to that time counted in the answer's Tallies, and not listed.
 	CountUpTo roster.Time `json:",omitempty"`
-	// CountGaps says that the asker needs only the EntryCounts, so that another process need not list all gaps: see Abridge.
+	// CountGaps says that the asker needs only the EntryCounts. So gaps may be in the answer's GapSheets, and another process need not send all: see Abridge.
 	CountGaps bool `json:",omitempty"`
 	// Latest, if set, has each shard add its sensors' newest readings to the answer's Latest. It goes with CountUpTo.
 	Latest *Latest `json:",omitempty"`
-	// Sheets has the rows given as the answer's Sheets, but for some sealed ones. Only a Feed can read those.
+	// Sheets has the rows given as the answer's Sheets, but for some sealed ones, and perhaps gaps as its GapSheets. Only a Feed can read those.
 	Sheets bool `json:",omitempty"`
 	// Held and HeldGaps name the sheets that the asker has, and that another process therefore leaves out.
 	Held, HeldGaps sheet.Marks `json:",omitempty"`

@@ -1,34 +1,39 @@
 package query
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/excerpt"
+	"example.com/levee/internal/proto/roster"
 )
 
 // Parts are read at different moments, and by different shards. So one may list as silent a slot whose reading another has
 // counted. That reading is authentic and says where the sensor was, so the first part is put as its ledger would now give it.
 
 // reconcile takes out of the silent gaps every slot that some part has counted as delivered.
-func reconcile(period api.Time, a *api.Answer, shared *excerpt.List) {
+func reconcile(plan *roster.Plan, a *api.Answer, shared *excerpt.List) {
+	if len(a.Gaps)+len(shared.Cuts())+len(a.GapSheets) == 0 {
+		return
+	}
 	var delivered []slotRun
 	for _, c := range a.Counted {
 		if !c.Missing && !c.Heard {
 			delivered = append(delivered, slotRun{sensor: c.Sensor, from: c.From, to: c.To})
 		}
 	}
-	if delivered == nil || len(a.Gaps)+len(shared.Cuts()) == 0 {
+	if delivered == nil {
 		return
 	}
 	delivered = joinRuns(delivered)
+	listContradicted(plan, a, delivered)
 	if !slices.ContainsFunc(a.Gaps, func(g api.Gap) bool { return g.Band == nil && overlaps(delivered, g.Sensor, g.From, g.To) }) &&
-		!slices.ContainsFunc(shared.Cuts(), func(c excerpt.Cut) bool { return overlaps(delivered, int(c.Sensor), c.From, c.To) }) {
+		!anySilenceOverlaps(shared.Cuts(), delivered) {
 		return
 	}
+	period := api.Time(plan.Period.Milliseconds())
 	shared.MoveSilencesTo(a)
 	gaps, ended := excerpt.GrowGaps([]api.Gap{}, len(a.Gaps)), map[int]int{}
 	for _, g := range a.Gaps {
@@ -44,9 +49,7 @@ func reconcile(period api.Time, a *api.Answer, shared *excerpt.List) {
 			gaps = append(gaps, g)
 		}
 	}
-	slices.SortStableFunc(gaps, func(a, b api.Gap) int {
-		return cmp.Or(cmp.Compare(a.Subregion, b.Subregion), cmp.Compare(a.From, b.From))
-	})
+	sortGaps(gaps)
 	a.Gaps, a.Label = gaps, api.Complete
 	for i := range a.Subregions {
 		p := &a.Subregions[i]
@@ -55,6 +58,35 @@ func reconcile(period api.Time, a *api.Answer, shared *excerpt.List) {
 		}
 		a.Label = a.Label.Worse(p.Label)
 	}
+}
+
+func anySilenceOverlaps(cuts []excerpt.Cut, delivered []slotRun) bool {
+	return slices.ContainsFunc(cuts, func(c excerpt.Cut) bool { return !c.Carried && overlaps(delivered, int(c.Sensor), c.From, c.To) })
+}
+
+// listContradicted lists the gaps of those parts whose sheets have a delivered slot as silent.
+func listContradicted(plan *roster.Plan, a *api.Answer, delivered []slotRun) {
+	if len(a.GapSheets) == 0 {
+		return
+	}
+	// A silence is charged only around its sensor's home.
+	near, last := map[int]bool{}, -1
+	for _, run := range delivered {
+		if home, _ := plan.Home(roster.SensorID(run.sensor)); home != last {
+			for s := home - plan.Reach; s <= home+plan.Reach; s++ {
+				near[s] = true
+			}
+			last = home
+		}
+	}
+	r, contradicted := takeGapReader(plan), map[int]bool{}
+	defer gapReaders.Put(r)
+	for i := range a.Unlisted.Sheeted {
+		if p := &a.Unlisted.Sheeted[i]; near[p.Subregion] {
+			contradicted[p.Subregion], r.cuts = anySilenceOverlaps(r.addPart(a, p), delivered), r.cuts[:0]
+		}
+	}
+	listSheeted(plan, a, func(subregion int) bool { return contradicted[subregion] })
 }
 
 // endSilence takes some silent slots off a part's counts and reason.

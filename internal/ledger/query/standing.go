@@ -30,7 +30,7 @@ func standingOf(a *api.Answer, choice *sheet.Choice) (s standing) {
 	s.Subregions, s.Gaps = refill(room.Subregions, a.Subregions), copyOfGaps(room.Gaps, a.Gaps)
 	s.Pending, s.Readings = refill(room.Pending, a.Pending), refill(room.Readings, a.Readings)
 	s.Sort()
-	s.Unlisted = api.Unlisted{}
+	s.Unlisted = api.Unlisted{Sheeted: slices.Clone(a.Unlisted.Sheeted)}
 	s.Counted, s.Sheets, s.cursor = nil, nil, sheet.Cursor{Choice: choice, Sheets: a.Sheets, From: a.From, To: a.To}
 	// News stretches the window, but the answer has accounted for no slot beyond its own.
 	s.Watermark = min(s.Watermark, s.To)

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/levee/api"
@@ -8,9 +9,7 @@ import (
 	"example.com/levee/internal/ledger/sheet"
 )
 
-// A standing answer's gaps are those of its list and those of its GapSheets together.
-//
-// Invariant: each gap of the round's plain answer is in exactly one of them. How they are divided may change with any round.
+// A standing answer's gaps are those of its list and those of its GapSheets together: see sheeted.go.
 
 // gapsIn returns all of one subregion's gaps, in any order.
 func (s *standing) gapsIn(subregion int) (gaps []api.Gap) {
@@ -19,38 +18,119 @@ func (s *standing) gapsIn(subregion int) (gaps []api.Gap) {
 			gaps = append(gaps, s.Gaps[i])
 		}
 	}
-	for _, one := range sheet.Within(s.GapSheets, subregion, subregion) {
-		gaps = sheet.AppendGaps(gaps, one)
-	}
-	return gaps
+	return s.appendSheeted(gaps, func(of int) bool { return of == subregion })
 }
 
 // allGaps returns a copy of them all, in any order.
 func (s *standing) allGaps() []api.Gap {
-	gaps := slices.Clone(s.Gaps)
-	for _, one := range s.GapSheets {
-		gaps = sheet.AppendGaps(gaps, one)
-	}
-	return gaps
+	return s.appendSheeted(slices.Clone(s.Gaps), func(int) bool { return true })
 }
 
-// gapsChangeTo returns the gaps that only this answer has, and those that only the next has. It reads no sheet that both have.
+func (s *standing) appendSheeted(gaps []api.Gap, chosen func(subregion int) bool) []api.Gap {
+	if len(s.GapSheets) == 0 {
+		return gaps
+	}
+	return appendSheeted(gaps, s.cursor.Plan, &s.Answer, chosen)
+}
+
+// gapsChangeTo returns the gaps that only this answer has, and those that only the next has.
 func (s *standing) gapsChangeTo(next *standing) (gone, added []api.Gap) {
 	before, after := api.Answer{Gaps: s.Gaps}, api.Answer{Gaps: next.Gaps}
-	if !slices.Equal(s.GapSheets, next.GapSheets) {
-		before.Gaps, after.Gaps = copyOfGaps(nil, s.Gaps), copyOfGaps(nil, next.Gaps)
-		for was, is := range sheet.Pairs(s.GapSheets, next.GapSheets) {
-			if was != is {
-				before.Gaps, after.Gaps = sheet.AppendGaps(before.Gaps, was), sheet.AppendGaps(after.Gaps, is)
-			}
-		}
-		before.Sort()
-		after.Sort()
+	if len(s.GapSheets)+len(next.GapSheets) > 0 {
+		// A gap that has moved between a list and a sheet is on both sides, and so in no change.
+		gone, added := s.sheetedChangeTo(next)
+		before.Gaps, after.Gaps = withListed(gone, s.Gaps), withListed(added, next.Gaps)
 		defer excerpt.FreeGaps(before.Gaps)
 		defer excerpt.FreeGaps(after.Gaps)
 	}
 	change := before.ChangeTo(&after)
 	return change.Gone.Gaps, change.Gaps
+}
+
+// withListed adds to some gaps a sorted list of others, and returns them all in order. It uses the room of the first.
+func withListed(gaps, listed []api.Gap) []api.Gap {
+	all := api.Answer{Gaps: append(excerpt.GrowGaps(gaps, len(listed)), listed...)}
+	if len(gaps) > 0 {
+		all.Sort()
+	}
+	return all.Gaps
+}
+
+// sheetedChangeTo is gapsChangeTo for the sheets alone, in any order. It reads no sheet that both have, unless an end of the window has moved across its phases.
+func (s *standing) sheetedChangeTo(next *standing) (gone, added []api.Gap) {
+	plan := next.cursor.Plan
+	was, is := sheetCursor{gapReader: takeGapReader(plan), left: s.Unlisted.Sheeted}, sheetCursor{gapReader: takeGapReader(plan), left: next.Unlisted.Sheeted}
+	defer gapReaders.Put(was.gapReader)
+	defer gapReaders.Put(is.gapReader)
+	for before, after := range sheet.Pairs(s.GapSheets, next.GapSheets) {
+		was.moveTo(before)
+		is.moveTo(after)
+		if before == after {
+			if first, last := sheet.PhasesOf(before); was.cutter.CutsLike(&is.cutter, first, last) {
+				continue
+			}
+		}
+		was.cut(before)
+		is.cut(after)
+		gone, added = was.appendLacking(gone, &is), is.appendLacking(added, &was)
+	}
+	return gone, added
+}
+
+// sheetCursor goes through an answer's sheets of gaps in order.
+type sheetCursor struct {
+	*gapReader
+	// part is that of the present sheet, or nil at first. left has those after it.
+	part   *api.SheetedPart
+	left   []api.SheetedPart
+	cutter excerpt.Cutter
+}
+
+func (c *sheetCursor) moveTo(s sheet.Sheet) {
+	for s != (sheet.Sheet{}) && (c.part == nil || c.part.Subregion < sheet.SubregionOf(s)) {
+		c.part, c.left = &c.left[0], c.left[1:]
+		c.cutter = excerpt.NewCutter(c.plan, &c.part.GapWindow)
+	}
+}
+
+// cut replaces the cuts with those of the present sheet, or with none for the zero Sheet.
+func (c *sheetCursor) cut(s sheet.Sheet) {
+	if c.cuts = c.cuts[:0]; s != (sheet.Sheet{}) {
+		c.open(c.part.Subregion, s)
+		c.cuts, _ = c.cutter.Append(c.cuts, c.table.Runs)
+	}
+}
+
+// appendLacking appends the gaps of the present sheet that the other's lacks.
+func (c *sheetCursor) appendLacking(gaps []api.Gap, other *sheetCursor) []api.Gap {
+	theirs := other.cuts
+	for i := range c.cuts {
+		mine, order := &c.cuts[i], 1
+		for ; len(theirs) > 0; theirs = theirs[1:] {
+			if order = c.compare(mine, other, &theirs[0]); order <= 0 {
+				break
+			}
+		}
+		if order != 0 || mine.To != theirs[0].To || c.table.Runs[mine.Run].KM != other.table.Runs[theirs[0].Run].KM {
+			gaps = c.appendGaps(gaps, *mine)
+		}
+		if order == 0 {
+			theirs = theirs[1:]
+		}
+	}
+	return gaps
+}
+
+// compare orders one of its cuts and one of another's as a Cutter does.
+func (c *sheetCursor) compare(mine *excerpt.Cut, other *sheetCursor, theirs *excerpt.Cut) int {
+	a, b := &c.table.Runs[mine.Run], &other.table.Runs[theirs.Run]
+	switch {
+	case a.Sensor != b.Sensor || a.Carried != b.Carried:
+		return excerpt.CompareSilences(*a, *b)
+	case mine.From != theirs.From:
+		return cmp.Compare(mine.From, theirs.From)
+	}
+	return int(a.Band) - int(b.Band)
 }
 
 // copyOfGaps returns a copy that is never nil. It uses the room, if that is enough.

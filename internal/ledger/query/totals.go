@@ -84,15 +84,17 @@ func totals(period api.Time, a *api.Answer, shared []excerpt.Cut) (t api.Totals)
 type runRoom struct {
 	runs, grouped []slotRun
 	ends          []int32
-	// firsts has each sensor's first silence, and places is a hash table of one more than its index.
-	firsts []firstSilence
-	places []int32
+	// sensors has the recent gaps of each, and places is a hash table of one more than its index.
+	sensors []recentGaps
+	places  []int32
+	// newest is the last time of any gap.
+	newest, period api.Time
 }
 
 var runRooms = sync.Pool{New: func() any { return new(runRoom) }}
 
 // runsOf returns the slots that may have been counted more than once. Each sensor's are together, in order of time.
-// Most sensors have just one silence, however many parts list it. It only counts the slots of those.
+// Most sensors have only recent gaps, however many parts list them. It only counts the silent slots of those.
 func (room *runRoom) runsOf(period api.Time, a *api.Answer, shared []excerpt.Cut) (_ []slotRun, lone int) {
 	runs := room.runs[:0]
 	for _, c := range a.Counted {
@@ -100,63 +102,100 @@ func (room *runRoom) runsOf(period api.Time, a *api.Answer, shared []excerpt.Cut
 			runs = append(runs, slotRun{c.Sensor, c.From, c.To, fateOf(c)})
 		}
 	}
-	room.runs = runs
-	silences := len(shared)
-	for i := range a.Gaps {
-		if a.Gaps[i].Band == nil {
-			silences++
-		}
+	room.runs, room.period, room.newest = runs, period, 0
+	anySilent := false
+	for i := range shared {
+		room.newest, anySilent = max(room.newest, shared[i].To), anySilent || !shared[i].Carried
 	}
-	if silences > 0 {
-		room.firsts, room.places = room.firsts[:0], append(room.places[:0], make([]int32, 2<<bits.Len(uint(silences)))...)
-		lone = room.addGaps(period, a.Gaps, shared)
+	for i := range a.Gaps {
+		room.newest, anySilent = max(room.newest, a.Gaps[i].To), anySilent || a.Gaps[i].Band == nil
+	}
+	if anySilent {
+		room.sensors, room.places = room.sensors[:0], append(room.places[:0], make([]int32, 2<<bits.Len(uint(len(shared)+len(a.Gaps))))...)
+		lone = room.addGaps(a.Gaps, shared)
 	}
 	return room.group(), lone
 }
 
-// firstSilence is joined by all of its sensor's that touch it. It is crowded if the sensor has any other run.
-type firstSilence struct {
-	from, to api.Time
-	sensor   int32
-	crowded  bool
+// recentSlots is how many of a sensor's slots have a bit each.
+const recentSlots = 64
+
+// recentGaps is those of one sensor. Bit 0 is for the slot that it took at last, and each further bit for the one before.
+type recentGaps struct {
+	silent, banded uint64
+	last           api.Time
+	// older counts the slots before all those for which a silence had lasted already.
+	older  int32
+	sensor int32
+	// crowded is set if the sensor is among the runs too.
+	crowded bool
 }
 
-func (room *runRoom) addGaps(period api.Time, gaps []api.Gap, shared []excerpt.Cut) (lone int) {
+func (room *runRoom) addGaps(gaps []api.Gap, shared []excerpt.Cut) (lone int) {
 	for i := range shared {
-		room.addSilence(period, shared[i].Sensor, shared[i].From, shared[i].To)
+		room.addGap(shared[i].Sensor, shared[i].From, shared[i].To, shared[i].Carried)
 	}
 	for i := range gaps {
-		if g := &gaps[i]; g.Band == nil {
-			room.addSilence(period, int32(g.Sensor), g.From, g.To)
-		} else {
-			room.runs = append(room.runs, slotRun{g.Sensor, g.From, g.To, banded})
-		}
+		room.addGap(int32(gaps[i].Sensor), gaps[i].From, gaps[i].To, gaps[i].Band != nil)
 	}
 	for _, r := range room.runs {
 		if at := *room.placeOf(int32(r.sensor)); at != 0 {
-			room.firsts[at-1].crowded = true
+			room.sensors[at-1].crowded = true
 		}
 	}
-	var length api.Time
-	for _, f := range room.firsts {
-		if f.crowded {
-			room.runs = append(room.runs, slotRun{int(f.sensor), f.from, f.to, silent})
+	for i := range room.sensors {
+		if g := &room.sensors[i]; g.crowded {
+			room.addRuns(g)
 		} else {
-			length += f.to - f.from + period
+			lone += bits.OnesCount64(g.silent&^g.banded) + int(g.older)
 		}
 	}
-	return int(length / period)
+	return lone
 }
 
-func (room *runRoom) addSilence(period api.Time, sensor int32, from, to api.Time) {
+func (room *runRoom) addGap(sensor int32, from, to api.Time, isBanded bool) {
+	if room.newest-to >= recentSlots*room.period {
+		r := slotRun{int(sensor), from, to, silent}
+		if isBanded {
+			r.fate = banded
+		}
+		room.runs = append(room.runs, r)
+		return
+	}
+	newest := uint32(room.newest-to) / uint32(room.period)
 	at := room.placeOf(sensor)
 	if *at == 0 {
-		room.firsts = append(room.firsts, firstSilence{from: from, to: to, sensor: sensor})
-		*at = int32(len(room.firsts))
-	} else if f := &room.firsts[*at-1]; from <= f.to+period && f.from <= to+period {
-		f.from, f.to = min(f.from, from), max(f.to, to)
-	} else {
-		room.runs = append(room.runs, slotRun{int(sensor), from, to, silent})
+		room.sensors = append(room.sensors, recentGaps{last: to + api.Time(newest)*room.period, sensor: sensor})
+		*at = int32(len(room.sensors))
+	}
+	g := &room.sensors[*at-1]
+	if isBanded { // which is one slot
+		g.banded |= 1 << newest
+		return
+	}
+	slots := uint64((to-from)/room.period) + 1
+	g.silent |= (1<<slots - 1) << newest
+	g.older = max(g.older, int32(uint64(newest)+slots)-recentSlots)
+}
+
+// addRuns puts a sensor's recent gaps among the runs.
+func (room *runRoom) addRuns(g *recentGaps) {
+	add := func(newest, slots int, f fate) {
+		to := g.last - api.Time(newest)*room.period
+		room.runs = append(room.runs, slotRun{int(g.sensor), to - api.Time(slots-1)*room.period, to, f})
+	}
+	addEach := func(left uint64, f fate) {
+		for left != 0 {
+			newest := bits.TrailingZeros64(left)
+			slots := bits.TrailingZeros64(^(left >> newest))
+			add(newest, slots, f)
+			left &^= (1<<slots - 1) << newest
+		}
+	}
+	addEach(g.silent, silent)
+	addEach(g.banded, banded)
+	if g.older > 0 {
+		add(recentSlots, int(g.older), silent)
 	}
 }
 
@@ -164,7 +203,7 @@ func (room *runRoom) addSilence(period api.Time, sensor int32, from, to api.Time
 func (room *runRoom) placeOf(sensor int32) *int32 {
 	last := uint32(len(room.places) - 1)
 	for i := uint32(sensor) * 0x9E3779B9 >> bits.LeadingZeros32(last); ; i = (i + 1) & last {
-		if at := &room.places[i]; *at == 0 || room.firsts[*at-1].sensor == sensor {
+		if at := &room.places[i]; *at == 0 || room.sensors[*at-1].sensor == sensor {
 			return at
 		}
 	}

@@ -8,56 +8,35 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// An overview needs only the numbers of an answer's gaps, and a stream only those that have changed. What Conclude does with gaps,
-// it does for each sensor by itself. So a shard does that for the sensors that no other shard accounts for, and need not list theirs.
+// An overview needs only the numbers of an answer's gaps. What Conclude does with gaps, it does for each sensor by itself.
+// So a shard does that for the sensors that no other shard accounts for, and need not send theirs.
 //
-// Invariant: once it is concluded, an answer has the same label, parts and totals, whether or not its shards have abridged it.
-// With CountGaps it has the same EntryCounts too. Otherwise its list and its GapSheets have the same gaps between them.
-
-// An answer has its gaps in sheets if it has at least so many for each part. Fewer cost less as a list.
-const fewestGapsForSheets = 2
+// Invariant: once it is concluded, an answer has the same label, parts, totals and EntryCounts, whether or not its shards have abridged it.
 
 // Abridge leaves out of one shard's answer to q what the process that has asked does not need, or holds already.
 func Abridge(plan *roster.Plan, q *Query, a *api.Answer) {
-	a.Sheets = sheet.Abridge(a.Sheets, q.Held)
-	switch {
-	case q.CountGaps:
-		unlistOwnGaps(plan, q, a, func() {
-			a.Unlisted.Parts = slices.DeleteFunc(EntryCounts(a), func(n api.PartEntries) bool { return n.Gaps+n.Pending == 0 })
-			a.Pending = a.Pending[:0]
-		})
-	case q.Sheets && len(a.Gaps) >= fewestGapsForSheets*len(a.Subregions):
-		unlistOwnGaps(plan, q, a, func() {
-			a.Unlisted.InSheets = len(a.Gaps)
-			a.GapSheets = sheet.OfGaps(api.Time(plan.Period.Milliseconds()), a.Gaps, q.HeldGaps)
-		})
+	if q.CountGaps {
+		countOwnGaps(plan, q, a)
 	}
+	a.Sheets, a.GapSheets = sheet.Abridge(a.Sheets, q.Held), sheet.AbridgeEach(a.GapSheets, q.HeldGaps)
 }
 
-// unlistOwnGaps leaves in an answer's list only the gaps of sensors that another shard may list too. It calls take while the list has just the others.
-func unlistOwnGaps(plan *roster.Plan, q *Query, a *api.Answer, take func()) {
-	period := api.Time(plan.Period.Milliseconds())
+// countOwnGaps leaves an answer only the gaps of sensors that another shard may list too.
+func countOwnGaps(plan *roster.Plan, q *Query, a *api.Answer) {
+	// Most subregions are too far from a border to list any such sensor.
+	mayShare := func(subregion int) bool { return len(q.Bordering) > 0 && spansShards(plan, subregion, 2*plan.Reach) }
 	a.Unlisted.Newest = newestGap(a)
-	reconcile(period, a, nil)
-	shared := sharedSensors(plan, q)
+	reconcile(plan, a, nil)
+	listSheeted(plan, a, mayShare)
 	var sharedGaps []api.Gap
 	var sharedCounted []api.Counted
-	a.Gaps, sharedGaps = divide(a.Gaps, func(g *api.Gap) bool { return shared(g.Subregion, g.Sensor) })
+	a.Gaps, sharedGaps = divide(a.Gaps, func(g *api.Gap) bool { return mayShare(g.Subregion) && nearBorder(plan, g.Sensor) })
 	a.Counted, sharedCounted = divide(a.Counted, func(c *api.Counted) bool { return len(q.Bordering) > 0 && nearBorder(plan, c.Sensor) })
-	a.Unlisted.Totals = totals(period, &api.Answer{Gaps: a.Gaps, Counted: a.Counted}, nil)
-	take()
+	own := &api.Answer{Gaps: a.Gaps, Counted: a.Counted, GapSheets: a.GapSheets, Unlisted: api.Unlisted{Sheeted: a.Unlisted.Sheeted}}
+	a.Unlisted.Totals = totalsOfAll(plan, own, nil)
+	a.Unlisted.Parts = slices.DeleteFunc(EntryCounts(a), func(n api.PartEntries) bool { return n.Gaps+n.Pending == 0 })
 	a.Gaps, a.Counted = append(a.Gaps[:0], sharedGaps...), append(a.Counted[:0], sharedCounted...)
-}
-
-// sharedSensors returns nearBorder for a sensor that a subregion lists. Most subregions are too far from a border for any to be.
-func sharedSensors(plan *roster.Plan, q *Query) func(subregion, sensor int) bool {
-	last, isNear := -1, false
-	return func(subregion, sensor int) bool {
-		if subregion != last {
-			last, isNear = subregion, len(q.Bordering) > 0 && spansShards(plan, subregion, 2*plan.Reach)
-		}
-		return isNear && nearBorder(plan, sensor)
-	}
+	a.Pending, a.GapSheets, a.Unlisted.Sheeted = a.Pending[:0], nil, nil
 }
 
 // nearBorder reports whether a sensor may be in two shards. It ignores the levee's end, since the asker's plan may have more subregions.
@@ -86,11 +65,14 @@ func divide[T any](list []T, chosen func(*T) bool) (rest, taken []T) {
 // It relies on entries being in that order too.
 func EntryCounts(a *api.Answer) []api.PartEntries {
 	all := make([]api.PartEntries, len(a.Subregions))
-	gaps, pending, unlisted := a.Gaps, a.Pending, a.Unlisted.Parts
+	gaps, pending, unlisted, sheeted := a.Gaps, a.Pending, a.Unlisted.Parts, a.Unlisted.Sheeted
 	for i := range all {
 		n, s := &all[i], a.Subregions[i].Subregion
 		if n.Subregion = s; len(unlisted) > 0 && unlisted[0].Subregion == s {
 			*n, unlisted = unlisted[0], unlisted[1:]
+		}
+		if len(sheeted) > 0 && sheeted[0].Subregion == s {
+			n.Gaps, n.Banded, sheeted = n.Gaps+sheeted[0].Gaps, n.Banded+sheeted[0].Carried, sheeted[1:]
 		}
 		for ; len(gaps) > 0 && gaps[0].Subregion == s; gaps = gaps[1:] {
 			n.Gaps++
@@ -120,7 +102,7 @@ func newestGap(a *api.Answer) api.Time {
 // appendUnlisted is Append for what two answers have not listed.
 func appendUnlisted(whole, more *api.Unlisted) {
 	whole.Parts, whole.Newest = append(whole.Parts, more.Parts...), max(whole.Newest, more.Newest)
-	whole.InSheets += more.InSheets
+	whole.Sheeted = append(whole.Sheeted, more.Sheeted...)
 	addTotals(&whole.Totals, more.Totals)
 }
 

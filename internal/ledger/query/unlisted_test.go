@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -9,45 +8,85 @@ import (
 	"time"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/sheet"
 	"example.com/levee/internal/proto/roster"
 )
 
 // drawShare makes up a shard's answer, in which a few sensors of each home have slots of every fate wherever they can be.
-// Each of a part's seeds gives at most one entry.
-func drawShare(plan *roster.Plan, q Query, seeds map[int][]uint64) *api.Answer {
-	a := q.EmptyAnswer()
+// Each of a part's seeds gives at most one entry. If inSheets, a part with many has its silent and carried slots in sheets.
+func drawShare(plan *roster.Plan, q Query, seeds map[int][]uint64, inSheets bool) *api.Answer {
+	a, bands := q.EmptyAnswer(), BandsOf(plan.Scale(0)) // all its sensors are of that kind
 	for _, s := range q.Subregions {
 		part, first := api.Part{Subregion: s, Label: api.Complete, Delivered: 100}, len(a.Gaps)
+		table := excerpt.Silences{Subregion: s, Bands: bands}
+		taken := map[roster.Slot]bool{}
 		for _, seed := range seeds[s] {
 			r := rand.New(rand.NewPCG(seed, 1))
 			around := plan.Around(s)
-			id, period := plan.Members(around.First + r.IntN(around.Len()))[r.IntN(2+len(seeds[s])/4)], roster.Period(r.IntN(6))
+			id, period := plan.Members(around.First + r.IntN(around.Len()))[roster.Kinds*r.IntN(2+len(seeds[s])/4)], roster.Period(r.IntN(6))
 			at := func(p roster.Period) api.Time { return plan.TimeOf(roster.Slot{Sensor: id, Period: p}).Stamp() }
-			from, more := at(period), r.IntN(4)
-			to := at(period + roster.Period(more))
-			if slices.ContainsFunc(a.Gaps[first:], func(g api.Gap) bool { return g.Sensor == int(id) && g.From <= to && from <= g.To }) {
-				continue // no part has a slot in two gaps
+			from, more := at(period), roster.Period(r.IntN(4))
+			run := excerpt.Silence{Sensor: int32(id), Phase: int32(plan.Phase(id).Milliseconds()), First: period, Last: period + more, KM: float64(r.IntN(3) - 1)}
+			entry := r.IntN(6)
+			if entry == 5 {
+				if run.Last, run.Carried, run.Band = period, true, roster.Band(r.IntN(3)); !slices.ContainsFunc(table.Runs, func(o excerpt.Silence) bool { return excerpt.CompareSilences(o, run) == 0 }) {
+					table.Runs = append(table.Runs, run)
+				}
+				continue
 			}
-			switch r.IntN(5) {
-			case 0, 1:
-				a.Gaps, part.Silent = append(a.Gaps, api.Gap{Sensor: int(id), Subregion: s, From: from, To: to}), part.Silent+more+1
-			case 2:
-				a.Gaps = append(a.Gaps, api.Gap{Sensor: int(id), Subregion: s, From: from, To: from, Band: new(api.Band), Recovered: more == 0, OutOfRange: more == 1})
+			free := true // no part has a slot in two gaps
+			for p := period; p <= period+more; p++ {
+				free, taken[roster.Slot{Sensor: id, Period: p}] = free && !taken[roster.Slot{Sensor: id, Period: p}], true
+			}
+			switch {
+			case !free:
+			case entry < 2:
+				table.Runs = append(table.Runs, run)
+			case entry == 2:
+				a.Gaps = append(a.Gaps, api.Gap{Sensor: int(id), Subregion: s, From: from, To: from, Band: &bands[3], Recovered: more == 0, OutOfRange: more == 1})
 				part.WitnessedOnly++
-			case 3:
-				a.Counted = append(a.Counted, api.Counted{Sensor: int(id), From: from, To: to, Missing: r.IntN(3) == 0, Again: more == 0})
-			case 4:
+			case entry == 3 && (len(seeds[s]) < 20 || r.IntN(20) == 0):
+				a.Counted = append(a.Counted, api.Counted{Sensor: int(id), From: from, To: at(period + more), Missing: r.IntN(3) == 0, Again: more == 0})
+			case entry == 4:
 				a.Pending = append(a.Pending, api.Pending{Sensor: int(id), Subregion: s, Time: from})
 			}
 		}
-		slices.SortStableFunc(a.Gaps[first:], func(a, b api.Gap) int { return cmp.Compare(a.From, b.From) })
+		slices.SortFunc(table.Runs, excerpt.CompareSilences)
+		sheeted := api.SheetedPart{Subregion: s, GapWindow: api.GapWindow{From: q.From.Stamp(), SilentFrom: q.From.Stamp(), To: q.To.Stamp(), LowestBand: 1, HighestBand: 2}}
+		cutter := excerpt.NewCutter(plan, &sheeted.GapWindow)
+		var cuts []excerpt.Cut
+		cuts, part.Silent = cutter.Append(nil, table.Runs)
+		listed := !inSheets || len(table.Runs) < 3 || len(cuts) == 0
+		for _, c := range cuts {
+			if sheeted.Gaps++; c.Carried {
+				sheeted.Carried, part.WitnessedOnly = sheeted.Carried+1, part.WitnessedOnly+1
+			}
+			if a.Unlisted.Newest = max(a.Unlisted.Newest, c.To); listed {
+				a.Gaps = append(a.Gaps, table.Gap(c))
+			}
+		}
+		if !listed {
+			a.Unlisted.Sheeted, a.GapSheets = append(a.Unlisted.Sheeted, sheeted), appendSheetsOf(a.GapSheets, plan, &table)
+		}
+		sortGaps(a.Gaps[first:])
 		if part.Expected = part.Delivered + part.WitnessedOnly + part.Silent; part.Expected > part.Delivered {
 			part.Label, part.Reason = api.GapsExplained, GapsInWords(part.WitnessedOnly, part.Silent, []string{"", "its node is down"}[s%2])
 		}
 		a.Subregions, a.Label = append(a.Subregions, part), a.Label.Worse(part.Label)
 	}
 	return a
+}
+
+func appendSheetsOf(sheets []sheet.Sheet, plan *roster.Plan, table *excerpt.Silences) []sheet.Sheet {
+	const each = 16
+	for nth := range each {
+		elsewhere := func(r excerpt.Silence) bool { return int64(r.Phase)*each/plan.Period.Milliseconds() != int64(nth) }
+		if runs := slices.DeleteFunc(slices.Clone(table.Runs), elsewhere); len(runs) > 0 {
+			sheets = append(sheets, sheet.OfGaps(table.Subregion, nth, runs))
+		}
+	}
+	return sheets
 }
 
 func threeShards(t *testing.T) *roster.Plan {
@@ -89,9 +128,9 @@ func TestCountingGapsAtTheShardsChangesNoNumber(t *testing.T) {
 		for _, s := range subregions {
 			seeds[s] = drawSeeds(r, 12)
 		}
-		for _, q := range shares(plan, Query{CountGaps: true, Subregions: subregions}) {
-			a := drawShare(plan, q, seeds)
-			Append(listed, a)
+		for _, q := range shares(plan, Query{CountGaps: true, Subregions: subregions, From: plan.PeriodStart(1) - 1e9, To: plan.PeriodStart(8)}) {
+			a := drawShare(plan, q, seeds, seed%4 > 0)
+			Append(listed, drawShare(plan, q, seeds, false))
 			Abridge(plan, &q, a)
 			Append(counted, a)
 		}
@@ -122,7 +161,7 @@ func TestAStreamWithSheetsOfGapsHasThoseOfThePlainAnswer(t *testing.T) {
 	var sent, all int
 	for seed := range uint64(20) {
 		r, seeds := rand.New(rand.NewPCG(seed, 0)), map[int][]uint64{}
-		var feed Feed
+		feed := Feed{Choice: &sheet.Choice{Plan: plan}}
 		var sum api.Answer
 		var flights []flight
 		for step := range 60 {
@@ -134,15 +173,16 @@ func TestAStreamWithSheetsOfGapsHasThoseOfThePlainAnswer(t *testing.T) {
 				}
 			}
 			f := flight{feed.Begin(), feed.GapSheets(), new(Query).EmptyAnswer(), new(Query).EmptyAnswer()}
-			for _, q := range shares(plan, Query{Sheets: true, Subregions: api.Span(0, 23)}) {
+			passed := time.Duration(step*700+r.IntN(1000)) * time.Millisecond
+			for _, q := range shares(plan, Query{Sheets: true, Subregions: api.Span(0, 23), From: plan.Start.Add(passed), To: plan.PeriodStart(5).Add(passed)}) {
 				if share := (ShardSplit{Subregions: q.Subregions}); r.IntN(20) == 0 {
 					share.Merge(f.plain, nil, "")
 					share.Merge(f.reply, nil, "")
 					continue
 				}
-				a := drawShare(plan, q, seeds)
-				a.Pending, q.HeldGaps = nil, sheet.MarksOfEach(f.held).Within(q.Subregions[0], q.Subregions[7])
-				Append(f.plain, a)
+				a, plain := drawShare(plan, q, seeds, true), drawShare(plan, q, seeds, false)
+				a.Pending, plain.Pending, q.HeldGaps = nil, nil, sheet.MarksOfEach(f.held).Within(q.Subregions[0], q.Subregions[7])
+				Append(f.plain, plain)
 				Abridge(plan, &q, a)
 				Append(f.reply, a)
 			}
@@ -153,17 +193,17 @@ func TestAStreamWithSheetsOfGapsHasThoseOfThePlainAnswer(t *testing.T) {
 			f = flights[i]
 			flights = slices.Delete(flights, i, i+1)
 			Conclude(plan, api.Query{}, f.plain)
-			Conclude(plan, api.Query{}, f.reply)
 			for _, s := range f.reply.GapSheets {
 				sent += sheet.Bytes(s)
 			}
 			var err error
-			if f.reply.GapSheets, err = sheet.RestoreGaps(f.reply.GapSheets, f.held); err != nil {
+			if f.reply.GapSheets, err = sheet.Restore(f.reply.GapSheets, f.held); err != nil {
 				t.Fatal(err)
 			}
 			for _, s := range f.reply.GapSheets {
 				all += sheet.Bytes(s)
 			}
+			Conclude(plan, api.Query{}, f.reply)
 			change, label := feed.Confirm(f.round, f.reply)
 			joined := feed.Snapshot().Answer()
 			switch {

@@ -5,5 +5,5 @@
 // exactly if the rows are, and a stream that compares two lists of them reads only the sheets that differ.
 //
 // A list of sheets is always in order of subregion and then period. See journal/stream-cursors.md.
-// Between processes a round's gaps go in sheets too: see OfGaps.
+// An outage's gaps go in sheets too: see OfGaps.
 package sheet

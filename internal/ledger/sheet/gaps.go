@@ -3,96 +3,67 @@ package sheet
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
 	"unique"
 
-	"example.com/levee/api"
-	"example.com/levee/internal/ledger/packed"
+	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/proto/roster"
 )
 
-// A sheet of gaps has some of one subregion's, just as an answer lists them. Its mark has a number in the place of a period.
+// A sheet of gaps has the silent and carried slots of those of a subregion's sensors whose phases lie in one part of the period.
+// It depends on no query, which brings its own window. Its mark has the number of that part in the place of a period.
 // Such sheets are kept in lists of their own, and are restored and paired as those of rows are.
 //
-// As time passes, a gap changes only when an end of the window or the watermark passes its sensor's turn in the period.
-// So gaps are dealt out by that phase, and most sheets stay the same from one round to the next. See journal/gaps-in-an-outage.md.
+// As time passes, a gap changes only when an end of the window passes its sensor's turn in the period, or there is news of that sensor.
+// So most sheets give the same gaps from one round to the next. See journal/gaps-once.md.
 
-// A subregion with at least manyGaps has a sheet for each of so many phases, and any other has one.
-const manyGaps, phases = 48, 16
+// A run takes three words: its sensor, phase and band; its first and last periods; and its km.
+const runBytes = 24
 
-// OfGaps returns sheets that have each of some gaps once. Those must be in order of subregion.
-// The list is abridged for an asker whose MarksOfEach are held.
-func OfGaps(period api.Time, gaps []api.Gap, held Marks) []Sheet {
-	list := abridgedGaps{held: string(held)}
-	var dealt [phases][]*api.Gap
-	var text []byte
-	for len(gaps) > 0 {
-		s, n := gaps[0].Subregion, 1
-		for n < len(gaps) && gaps[n].Subregion == s {
-			n++
+const carriedBit = 1 << 8
+
+// OfGaps returns a subregion's nth sheet, which has some runs. There must be at least one.
+func OfGaps(subregion, nth int, runs []excerpt.Silence) Sheet {
+	text := make([]byte, markBytes, markBytes+runBytes*len(runs))
+	for i := range runs {
+		r := &runs[i]
+		word := uint64(r.Sensor)<<32 | uint64(r.Phase)<<16 | uint64(r.Band)
+		if r.Carried {
+			word |= carriedBit
 		}
-		for i := range n {
-			var phase api.Time
-			if n >= manyGaps {
-				phase = gaps[i].From % period * phases / period
-			}
-			dealt[phase] = append(dealt[phase], &gaps[i])
+		for _, word := range [...]uint64{word, uint64(r.First)<<32 | uint64(r.Last), math.Float64bits(r.KM)} {
+			text = binary.LittleEndian.AppendUint64(text, word)
 		}
-		for phase, some := range dealt {
-			if len(some) > 0 {
-				text = packed.AppendGaps(append(text[:0], make([]byte, markBytes)...), some)
-				text = append(text, make([]byte, -(len(text)-markBytes)&(rowBytes-1))...) // a sheet's length is that of whole rows
-				appendMark(text[:0], s, roster.Period(phase), roster.Period(phase), sha256.Sum256(text[markBytes:]))
-				list.add(text)
-				dealt[phase] = some[:0]
-			}
-		}
-		list.endRun()
-		gaps = gaps[n:]
 	}
-	return list.sheets
+	appendMark(text[:0], subregion, roster.Period(nth), roster.Period(nth), sha256.Sum256(text[markBytes:]))
+	return unique.Make(string(text))
 }
 
-// abridgedGaps does what Abridge does while the sheets are made. So it interns none that it leaves out, which took as long as to pack them.
-type abridgedGaps struct {
-	sheets []Sheet
-	// held are the asker's marks from the last sheet on.
-	held string
-	// oldest and newest are the ends of the marks in a row that have matched, or empty.
-	oldest, newest mark
-}
-
-// add takes the text of the next sheet.
-func (l *abridgedGaps) add(text []byte) {
-	for place := mark(text[:markBytes]).place(); len(l.held) >= markBytes && mark(l.held).place() < place; l.held = l.held[markBytes:] {
-		l.endRun() // the asker has a sheet that is gone
-	}
-	if len(l.held) < markBytes || l.held[:markBytes] != string(text[:markBytes]) {
-		l.endRun()
-		l.sheets = append(l.sheets, unique.Make(string(text)))
-		return
-	}
-	l.newest, l.held = mark(l.held[:markBytes]), l.held[markBytes:]
-	l.oldest = cmp.Or(l.oldest, l.newest)
-}
-
-// endRun must also follow each subregion.
-func (l *abridgedGaps) endRun() {
-	if l.oldest != "" {
-		l.sheets = append(l.sheets, bareMark(l.oldest, l.newest))
-	}
-	l.oldest = ""
-}
-
-// AppendGaps appends those of a sheet from OfGaps, or none for the zero Sheet. The list gets its room from excerpt.GrowGaps.
-func AppendGaps(gaps []api.Gap, s Sheet) []api.Gap {
+// AppendRuns appends those of a sheet from OfGaps, or none for the zero Sheet.
+func AppendRuns(runs []excerpt.Silence, s Sheet) []excerpt.Silence {
 	if s == (Sheet{}) {
-		return gaps
+		return runs
 	}
-	gaps, err := packed.ReadGaps(gaps, []byte(s.Value()[markBytes:]))
-	if err != nil {
-		panic(err) // RestoreGaps has checked that it is as a shard made it
+	text, first := s.Value()[markBytes:], len(runs)
+	runs = slices.Grow(runs, len(text)/runBytes)[:first+len(text)/runBytes]
+	for i := first; i < len(runs); i, text = i+1, text[runBytes:] {
+		r, word, periods := &runs[i], wordAt(text, 0), wordAt(text, 8)
+		r.Sensor, r.Phase, r.Band, r.Carried = int32(word>>32), phaseOf(word), roster.Band(word), word&carriedBit != 0
+		r.First, r.Last, r.KM = roster.Period(periods>>32), roster.Period(uint32(periods)), math.Float64frombits(wordAt(text, 16))
 	}
-	return gaps
+	return runs
+}
+
+func wordAt(text string, at int) uint64 { return binary.LittleEndian.Uint64([]byte(text[at : at+8])) }
+
+func phaseOf(word uint64) int32 { return int32(uint16(word >> 16)) }
+
+// PhasesOf returns the first and the last phase in a sheet from OfGaps.
+func PhasesOf(s Sheet) (first, last int32) {
+	text := s.Value()
+	return phaseOf(wordAt(text, markBytes)), phaseOf(wordAt(text, len(text)-runBytes))
 }
 
 // MarksOfEach is MarksOf for sheets of gaps, of which any may be the next to change.
@@ -104,19 +75,32 @@ func MarksOfEach(sheets []Sheet) Marks {
 	return ms
 }
 
-// RestoreGaps is Restore for sheets of gaps. It holds the new ones against their hashes.
-func RestoreGaps(abridged, held []Sheet) ([]Sheet, error) {
-	sheets, err := Restore(abridged, held)
-	if err != nil {
-		return nil, err
-	}
-	for _, s := range abridged {
-		if Bytes(s) == markBytes {
-			continue
+// AbridgeEach is Abridge for an asker that has given its MarksOfEach.
+func AbridgeEach(sheets []Sheet, held Marks) []Sheet {
+	abridged, left := sheets[:0], string(held)
+	// oldest and newest are the ends of the marks in a row that have matched, or empty.
+	var oldest, newest mark
+	endRun := func() {
+		if oldest != "" {
+			abridged = append(abridged, bareMark(oldest, newest))
 		}
-		if hash := sha256.Sum256([]byte(s.Value()[markBytes:])); string(hash[:markBytes-hashAt]) != string(markOf(s)[hashAt:]) {
-			return nil, errNotSheets
+		oldest = ""
+	}
+	for _, s := range sheets {
+		m := markOf(s)
+		for ; len(left) >= markBytes && mark(left).place() < m.place(); left = left[markBytes:] {
+			endRun() // the asker has a sheet that is gone
+		}
+		isHeld := len(left) >= markBytes && mark(left[:markBytes]) == m
+		if !isHeld || oldest != "" && oldest.subregion() != m.subregion() {
+			endRun()
+		}
+		if isHeld {
+			oldest, newest, left = cmp.Or(oldest, m), m, left[markBytes:]
+		} else {
+			abridged = append(abridged, s)
 		}
 	}
-	return sheets, nil
+	endRun()
+	return abridged
 }

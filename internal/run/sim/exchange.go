@@ -133,8 +133,8 @@ func (x *exchange) conclude(err error) {
 	if err != nil {
 		x.Answer, x.Error = nil, err.Error()
 	} else {
-		query.Conclude(x.sim.Plan, x.Query.Query, x.Answer)
 		x.concludeRound()
+		query.Conclude(x.sim.Plan, x.Query.Query, x.Answer)
 	}
 	x.Received = x.entry.now
 	x.entry.tell(func() {
@@ -147,8 +147,8 @@ func (x *exchange) conclude(err error) {
 
 // checkHasty has the checker judge an answer that is about to be asked for again, though no client gets it.
 func (x *exchange) checkHasty() {
-	query.Conclude(x.sim.Plan, x.Query.Query, x.Answer)
 	x.concludeRound()
+	query.Conclude(x.sim.Plan, x.Query.Query, x.Answer)
 	x.listRows()
 	hasty, s := x.Exchange, x.sim
 	hasty.Answer, hasty.Received = new(*x.Answer), x.entry.now

@@ -38,7 +38,7 @@ func (x *exchange) concludeRound() {
 	if x.Answer.Sheets, err = sheet.Restore(x.Answer.Sheets, x.round.held); err != nil {
 		x.entry.fail(err)
 	}
-	if x.Answer.GapSheets, err = sheet.RestoreGaps(x.Answer.GapSheets, x.round.heldGaps); err != nil {
+	if x.Answer.GapSheets, err = sheet.Restore(x.Answer.GapSheets, x.round.heldGaps); err != nil {
 		x.entry.fail(err)
 	}
 }

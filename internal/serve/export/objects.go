@@ -104,6 +104,11 @@ func (o *objects) appendCuts(buf []byte, of *excerpt.Silences, cuts []excerpt.Cu
 	text := of.Text(appendGapHead, appendSilenceTail)
 	for i := range cuts {
 		c := &cuts[i]
+		if c.Carried {
+			g := of.Gap(*c)
+			buf = append(o.appendGap(buf, &g), ',')
+			continue
+		}
 		before, after := text.Around(c.Run)
 		buf = append(append(o.appendSpan(append(buf, before...), c.From, c.To), whySilent...), after...)
 	}

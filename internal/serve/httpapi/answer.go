@@ -127,7 +127,7 @@ func (s *Server) gather(c *call, q query.Query, shared *excerpt.List, limit int)
 			}
 			held = bytes
 		}
-		if join.Entries(a, shared) > limit {
+		if join.Entries(a, shared) > limit || q.Sheets && a.Unlisted.InSheets() > limit { // a stream's first answer lists those too
 			return tooMany(limit)
 		}
 		if !c.permit.TurnOver() {

@@ -103,12 +103,14 @@ func (f *feed) ask(ctx context.Context, who admit.Client, r *round) (err error) 
 	}
 	defer r.answer.Rest()
 	a := r.answer.Answer
-	query.ConcludeRound(s.Plan, f.query.Query, a, r.mayOpen || f.query.AllParts)
 	if r.sheets, err = sheet.Restore(a.Sheets, r.held); err != nil {
 		return err
 	}
-	a.GapSheets, err = sheet.RestoreGaps(a.GapSheets, r.heldGaps)
-	return err
+	if a.GapSheets, err = sheet.Restore(a.GapSheets, r.heldGaps); err != nil {
+		return err
+	}
+	query.ConcludeRound(s.Plan, f.query.Query, a, r.mayOpen || f.query.AllParts)
+	return nil
 }
 
 func (r *round) release() {

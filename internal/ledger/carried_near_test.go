@@ -3,9 +3,11 @@ package ledger
 import (
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
@@ -15,23 +17,34 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// walkCarried is eachCarriedNear with no list and no short cut.
-func walkCarried(l *Ledger, s int, kind roster.Kind, from, to roster.Time) (all []carriedEntry) {
+// carriedFound is what a part has of the carried digests.
+type carriedFound struct {
+	slots    []excerpt.Silence
+	disputed []roster.Slot
+}
+
+// walkCarried is carriedNear with no view and no short cut. It also counts the disputes from next door.
+func walkCarried(l *Ledger, s int, kind roster.Kind, from, to roster.Time) (all carriedFound, nextDoor int) {
 	for near := range l.paged.All {
-		l.eachCarried(near, kind, from, to, func(d report.Digest, taken roster.Time) {
+		l.eachCarried(near, kind, from, to, func(d report.Digest, _ roster.Time) {
 			switch heard := l.heardOf(d.Slot); {
 			case l.concerns(d.Slot) && !l.Owes(d.Slot):
 			case near == s:
-				all = append(all, carriedEntry{d.Claim, taken, (&locator{Ledger: l}).lastKnown(d.Slot), heard || len(l.carriedVersions(d.Slot)) > 1})
+				all.slots = append(all.slots, excerpt.Silence{Sensor: int32(d.Sensor), Phase: int32(l.plan.Phase(d.Sensor).Milliseconds()), First: d.Period, Last: d.Period,
+					KM: kmOrNowhere((&locator{Ledger: l}).lastKnown(d.Slot)), Band: d.Band, Carried: true})
+				if heard || len(l.carriedVersions(d.Slot)) > 1 {
+					all.disputed = append(all.disputed, d.Slot)
+				}
 			case heard && l.read(s, d.Period).versions(kind, slotKeyOf(l.plan, d.Sensor)) > 0:
-				all = append(all, carriedEntry{d.Claim, taken, nil, true})
+				all.disputed, nextDoor = append(all.disputed, d.Slot), nextDoor+1
 			}
 		})
 	}
-	return all
+	slices.SortFunc(all.slots, excerpt.CompareSilences)
+	return all, nextDoor
 }
 
-func TestListsChangeNoCarriedDigest(t *testing.T) {
+func TestViewsChangeNoCarriedDigest(t *testing.T) {
 	const periods, sensors = 20, 4
 	disputes := 0
 	for seed := range uint64(30) {
@@ -68,20 +81,22 @@ func TestListsChangeNoCarriedDigest(t *testing.T) {
 			}
 			from, to := l.plan.PeriodStart(0).Add(time.Duration(r.Int64N(1e11))), l.plan.PeriodStart(periods).Add(-time.Duration(r.Int64N(1e11)))
 			for s := range 3 {
-				// A trend's builder has no more than this.
-				part := partBuilder{ledger: l, Query: query.Query{Kind: l.plan.Kind(heard.Sensor)}}
+				// Every fourth window is too long ago for a view.
+				part := partBuilder{ledger: l, places: locator{Ledger: l}, Query: query.Query{Kind: l.plan.Kind(heard.Sensor), Watermark: to.Add(2 * Recent * time.Duration(r.IntN(4)/3))}}
 				part.part.Subregion = s
-				var got []carriedEntry
-				part.eachCarriedNear(from, to, func(e *carriedEntry) {
-					if got = append(got, *e); e.km == unplaced {
-						got[len(got)-1].km = (&locator{Ledger: l}).lastKnown(e.Slot)
+				var got carriedFound
+				runs, disputed := part.carriedNear(from, to)
+				part.placeAll(runs)
+				part.eachDispute(disputed, from, to, func(slot roster.Slot) { got.disputed = append(got.disputed, slot) })
+				for _, r := range runs {
+					if taken := l.plan.TimeOf(slotOfRun(&r)); r.Carried && from < taken && taken <= to {
+						got.slots = append(got.slots, r)
 					}
-					if e.Subregion != s {
-						disputes++
-					}
-				})
-				if want := walkCarried(l, s, part.Kind, from, to); !reflect.DeepEqual(got, want) {
-					t.Fatalf("seed %d, step %d: subregion %d has %+v by its lists, and %+v without", seed, step, s, got, want)
+				}
+				slices.SortFunc(got.slots, excerpt.CompareSilences)
+				want, nextDoor := walkCarried(l, s, part.Kind, from, to)
+				if disputes += nextDoor; !reflect.DeepEqual(got, want) {
+					t.Fatalf("seed %d, step %d: subregion %d has %+v by its view, and %+v without", seed, step, s, got, want)
 				}
 			}
 		}
