@@ -16,7 +16,8 @@
 // Taking in a reading only withdraws what it makes stale. The next query that needs it works it out again.
 //
 //   - excerpts.go: A block's rare rows, and each page's count of the common ones.
-//   - gap_view.go: A subregion's silent and carried slots, and where its notes' sensors were.
+//   - gap_view.go: A subregion's silent and carried slots.
+//   - position.go: Where a note's sensor was.
 //   - view.go: What holds back its watermark, and the silences that a series counts.
 //   - recent_series.go and step_rates.go: Each period's sums, and each step's rate.
 //   - ratings.go: The present rates of a subregion's places.

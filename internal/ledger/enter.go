@@ -192,7 +192,7 @@ func (w *writer) witness(c report.Claim, by roster.SensorID) {
 	i := p.missingAt(at, c.Band)
 	if i < 0 {
 		_, i = p.notesAt(at)
-		p.Notes = slices.Insert(p.Notes, i, note{Key: at, Band: c.Band})
+		p.Notes = slices.Insert(p.Notes, i, note{Key: at, Band: c.Band, place: new(keptPlace)})
 		w.ledger.reopen(c.Subregion, c.Period)
 		w.noteNews(c, nil)
 		w.added(c, fix{Period: c.Period, Subregion: uint16(c.Subregion)})

@@ -304,7 +304,7 @@ func (t *partBuilder) readExcerpt(e *blockExcerpt, periods run) {
 	}
 	for _, i := range e.noted {
 		if period := e.first + roster.Period(i); periods.First <= period && period <= periods.Last {
-			t.readNotes(e.pages[i], e.rows[i], plan.PeriodStart(period), t.keptPlaces(e.pages[i]))
+			t.readNotes(e.pages[i], e.rows[i], plan.PeriodStart(period))
 		}
 	}
 }

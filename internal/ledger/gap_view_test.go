@@ -75,11 +75,14 @@ func (o *lossy) answer(q query.Query) *api.Answer {
 	return a
 }
 
-// unviewed is answer with no view and no kept place.
+// unviewed is answer with no view that another query has left.
 func (o *lossy) unviewed(q query.Query) *api.Answer {
 	views := slices.Clone(o.views) //nolint:govet // nothing else runs
 	defer copy(o.views, views)
-	clear(o.views)
+	for i := range o.views {
+		o.views[i][q.Kind].gaps.short.Store(nil)
+		o.views[i][q.Kind].gaps.long.Store(nil)
+	}
 	q.Filter.Sensors = api.SensorSet{{0, 1000}} // which leaves out no sensor
 	a := o.answer(q)
 	query.Conclude(o.plan, api.Query{}, a)
@@ -109,6 +112,8 @@ func TestViewsAndSheetsChangeNoGapAsOutagesComeAndGo(t *testing.T) {
 			if query.Conclude(o.plan, api.Query{}, listed); !reflect.DeepEqual(listed.Gaps, want.Gaps) || !reflect.DeepEqual(listed.Pending, want.Pending) {
 				t.Fatalf("seed %d, step %d: with views\n%+v\nand without\n%+v", seed, step, listed.Gaps, want.Gaps)
 			}
+
+			checkPlaces(t, o.Ledger, listed.Gaps)
 
 			counting := q
 			counting.CountGaps = true

@@ -32,7 +32,7 @@ func (l *Ledger) AppendHeard(all []observed.Reading, s int, kind roster.Kind, fr
 				continue
 			}
 			reading := observed.Reading{Taken: taken, Sensor: id, Value: l.plan.Scales[kind].Range(p.Notes[i].Band)}
-			if km := places.lastKnown(slot); km != nil {
+			if km := places.placeOf(&p.Notes[i], s, slot); km != nil {
 				reading.X, reading.Placed = l.plan.Cell(s, *km), true
 			}
 			all = append(all, reading)

@@ -215,7 +215,7 @@ func Open(now roster.Time, plan *roster.Plan, d disk.Disk, authority keys.Author
 		recent := run{l.firstRecent(now), plan.PeriodAt(now) + 1}
 		d.Scan(pageKey(s, recent.First), pageKey(s, recent.Last+1), func(k, blob []byte) bool {
 			period := roster.Period(binary.BigEndian.Uint32(k[3:]))
-			sub.pages[period] = decodePage(blob)
+			sub.pages[period] = decodePage(blob).keepPlaces()
 			return true
 		})
 		l.checkPages(s, recent)

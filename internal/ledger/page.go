@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"example.com/levee/internal/proto/codec"
@@ -27,7 +26,6 @@ type page struct {
 	// shared is set if the page is not the ledger's own to change: it is empty, or from segments.
 	shared bool
 	sheets madeSheets
-	places atomic.Pointer[notePlaces]
 }
 
 // slotKey identifies a slot within its page. The bits are the sensor's phase in milliseconds
@@ -107,6 +105,8 @@ type note struct {
 	// and the page has its row.
 	Proof *signedlog.Head `cbor:"5,keyasint,omitempty"`
 	Value roster.Value    `cbor:"6,keyasint,omitempty"`
+	// place is nil unless the note is likely to be read often.
+	place *keptPlace
 }
 
 // Denial names a challenge that primary and backup answered without the reading.
@@ -115,7 +115,7 @@ type Denial = segment.Denial
 func (n *note) missing() bool { return n.Proof == nil }
 
 func noteOf(plan *roster.Plan, n segment.Note) note {
-	return note{slotKeyOf(plan, n.Slot.Sensor), n.Band, n.Witnesses, n.Denial, n.Proof, n.Value}
+	return note{slotKeyOf(plan, n.Slot.Sensor), n.Band, n.Witnesses, n.Denial, n.Proof, n.Value, nil}
 }
 
 // notesAt returns the bounds of one slot's notes.
@@ -150,6 +150,14 @@ func (p *page) versions(kind roster.Kind, at slotKey) int {
 func decodePage(blob []byte) *page {
 	p := new(page)
 	decodePageInto(p, blob)
+	return p
+}
+
+// keepPlaces is for a page that will stay in memory.
+func (p *page) keepPlaces() *page {
+	for i := range p.Notes {
+		p.Notes[i].place = new(keptPlace)
+	}
 	return p
 }
 
@@ -191,7 +199,6 @@ func (l *Ledger) edit(s int, period roster.Period) *page {
 func (l *Ledger) editFound(s int, period roster.Period, p *page) *page {
 	l.dropExcerpts(s, period)
 	p.sheets.drop()
-	p.places.Store(nil)
 	l.touch(s, period)
 	if !p.dirty {
 		if p.shared {

@@ -238,11 +238,11 @@ func (t *partBuilder) readPage(p *page, start roster.Time) {
 		t.part.Delivered += max(0, min(end, t.upTo(rs, start, t.Watermark))-first)
 		t.appendRows(rs[first:end], start.Millis())
 	}
-	t.readNotes(p, rs, start, nil)
+	t.readNotes(p, rs, start)
 }
 
-// readNotes reads all of a page but its rows. Those that pass the filter are rs. Unless it is nil, kept has a place for each note.
-func (t *partBuilder) readNotes(p *page, rs rows, start roster.Time, kept []keptKM) {
+// readNotes reads all of a page but its rows. Those that pass the filter are rs.
+func (t *partBuilder) readNotes(p *page, rs rows, start roster.Time) {
 	if t.rowsOnly {
 		return
 	}
@@ -254,7 +254,7 @@ func (t *partBuilder) readNotes(p *page, rs rows, start roster.Time, kept []kept
 		}
 		// A withheld reading also has a row, unless that is outside the query's km.
 		if recovered := !n.missing() && len(rs.at(n.Key)) > 0; recovered || n.missing() || !t.ledger.overrides.WithheldByKM {
-			t.readNote(n, taken, recovered, kept[min(i, len(kept)):])
+			t.readNote(n, taken, recovered)
 		}
 	}
 	if id := t.equivocatorIn(p, start); id != nil {
@@ -375,14 +375,14 @@ func (t *partBuilder) covers(start roster.Time, at slotKey) (roster.Time, bool) 
 	return taken, t.ledger.plan.Kind(at.sensor()) == t.Kind && t.From < taken && taken <= t.To && t.Filter.Wants(at.sensor())
 }
 
-func (t *partBuilder) readNote(n *note, taken roster.Time, recovered bool, kept []keptKM) {
+func (t *partBuilder) readNote(n *note, taken roster.Time, recovered bool) {
 	band := &t.ledger.bands[t.Kind][n.Band]
 	inRange := t.ledger.inRange(&t.Query, n)
 	sensor, at := int(n.Key.sensor()), taken.Stamp()
 	slot := roster.Slot{Sensor: n.Key.sensor(), Period: t.ledger.plan.PeriodAt(taken)}
 	if taken > t.gapsUpTo() {
 		if inRange && n.missing() {
-			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: *band, KM: t.recall(slot, kept)})
+			t.answer.Pending = append(t.answer.Pending, api.Pending{Sensor: sensor, Subregion: t.part.Subregion, Time: at, Band: *band, KM: t.places.placeOf(n, t.part.Subregion, slot)})
 		}
 		return
 	}
@@ -392,7 +392,7 @@ func (t *partBuilder) readNote(n *note, taken roster.Time, recovered bool, kept 
 		t.withheld++
 	}
 	if inRange || t.AllGaps {
-		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: band, KM: t.recall(slot, kept),
+		gap := api.Gap{Sensor: sensor, Subregion: t.part.Subregion, From: at, To: at, Band: band, KM: t.places.placeOf(n, t.part.Subregion, slot),
 			Witnesses: len(n.Witnesses), Recovered: recovered, OutOfRange: !inRange}
 		if !n.missing() {
 			gap.Value = new(n.Value.Float())

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"example.com/levee/internal/proto/roster"
 )
@@ -46,14 +47,15 @@ func (l *locator) newestRow(id roster.SensorID, periods run) *float64 {
 		}
 	}
 	home, member := l.plan.Home(id)
-	at, kind := slotKeyOf(l.plan, id), l.plan.Kind(id)
+	at, kind, heard := slotKeyOf(l.plan, id), l.plan.Kind(id), l.subregion(home).Tracks[member]
+	likely := home
 scan:
 	for period := periods.Last; period >= unseen; period-- {
 		slot := roster.Slot{Sensor: id, Period: period}
+		if !heard.heardIn(run{period, period}) {
+			continue
+		}
 		if int64(period) <= l.history.newest.Load() { // so that its pages may be dear
-			if !l.subregion(home).Tracks[member].heardIn(run{period, period}) {
-				continue
-			}
 			for s := range l.plan.Around(home).All {
 				if n, found := l.slots.note(l.Ledger, s, slot); found && n.before.periods > 0 {
 					return l.kmBefore(&hint{n, s}, periods)
@@ -62,12 +64,25 @@ scan:
 				}
 			}
 		}
-		for s := range l.plan.Around(home).All {
-			if found := l.pageWith(s, slot).Rows[kind].at(at); len(found) > 0 {
-				now.found, now.km = period, new(l.plan.KM(s, found[0].x()))
-				break scan
+		// A slot with no conflict has one version, which is mostly where the last one was.
+		if p := l.subregion(likely).pages[period]; p != nil && !slices.Contains(p.Conflicts, id) {
+			if first, end := p.notesAt(at); first < end && p.Notes[first].missing() {
+				continue
 			}
 		}
+		for s := range l.plan.Around(home).All {
+			p := l.pageWith(s, slot)
+			if found := p.Rows[kind].at(at); len(found) > 0 {
+				now.found, now.km = period, &l.subregion(s).km[found[0].x()]
+				break scan
+			}
+			if first, end := p.notesAt(at); first < end {
+				likely = s
+			}
+		}
+	}
+	if unseen <= periods.Last && now.found >= periods.Last-1 && now.km != nil {
+		return now.km // which took less time than it would to remember it
 	}
 	if l.searches == nil {
 		l.searches = map[roster.SensorID]search{}
@@ -95,6 +110,9 @@ func (l *locator) pageWith(s int, slot roster.Slot) *page {
 func (l *locator) page(s int, period roster.Period) *page {
 	if p := l.subregion(s).pages[period]; p != nil {
 		return p
+	}
+	if l.neverPaged(s, period) {
+		return &emptyPage
 	}
 	key := [2]int{s, int(period)}
 	if l.pages == nil {
@@ -131,6 +149,30 @@ func (l *locator) stillNear(slot roster.Slot) *float64 {
 		return nil
 	}
 	return l.lastKnown(slot)
+}
+
+// keptPlace has where a note's sensor was last known to be, once a reader has looked. That takes a search of
+// several pages, so it is kept for as long as its beat would be in a view.
+type keptPlace = atomic.Pointer[foundPlace]
+
+// foundPlace is the result of that search, and the counts of the ledger's changes by then.
+type foundPlace struct {
+	km    *float64
+	epoch uint64
+	news  uint32
+}
+
+// placeOf is lastKnown for a note of subregion s.
+func (l *locator) placeOf(n *note, s int, slot roster.Slot) *float64 {
+	if n.place == nil {
+		return l.lastKnown(slot)
+	}
+	all, found := &l.viewsOf(s, l.plan.Kind(slot.Sensor)).gaps, n.place.Load()
+	if found == nil || found.epoch != l.mu.epoch || found.news != all.news && found.news < all.newsAt[l.beatOf(slot.Sensor)] {
+		found = &foundPlace{l.lastKnown(slot), l.mu.epoch, all.news}
+		n.place.Store(found)
+	}
+	return found.km
 }
 
 // lastKnown returns the km of the sensor's newest delivered reading at or

@@ -124,7 +124,7 @@ func (t *partBuilder) readSealed(first roster.Period) (next roster.Period) {
 				if t.ledger.whollySealed(f.Interval) { // or a page may have a nearer reading
 					t.places.hint = hint{n, s}
 				}
-				t.readNotes(&page{Notes: []note{n.note}}, nil, plan.PeriodStart(n.period), nil)
+				t.readNotes(&page{Notes: []note{n.note}}, nil, plan.PeriodStart(n.period))
 			}
 		}
 		next, entries, f.found = f.periods.Last+1, entries+len(f.found)+len(f.notes), nil

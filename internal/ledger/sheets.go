@@ -58,7 +58,7 @@ func (t *partBuilder) readSheets(periods run) (next roster.Period) {
 				t.answer.Sheets = append(t.answer.Sheets, found)
 			}
 		}
-		t.readNotes(p, rs, start, t.keptPlaces(p))
+		t.readNotes(p, rs, start)
 	})
 }
 

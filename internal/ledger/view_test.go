@@ -19,6 +19,29 @@ import (
 	"example.com/levee/internal/proto/signedlog"
 )
 
+// checkPlaces holds the km of each gap with a band against a search of every page.
+func checkPlaces(t *testing.T, l *Ledger, gaps []api.Gap) {
+	t.Helper()
+	for _, g := range gaps {
+		id := roster.SensorID(g.Sensor)
+		slot := roster.Slot{Sensor: id, Period: l.plan.PeriodAt(query.Instant(g.From))}
+		want := (&locator{Ledger: l}).lastKnown(slot)
+		if heard := (&locator{Ledger: l}).runBefore(slot); heard != nil {
+			newest := min(slot.Period, heard.Last.Period)
+			for period := max(l.floor, newest-lookBack); period <= newest; period++ {
+				for _, s := range slices.Backward(slices.Collect(l.plan.Territory(id).All)) {
+					if rs := l.read(s, period).Rows[l.plan.Kind(id)].at(slotKeyOf(l.plan, id)); len(rs) > 0 {
+						want = new(l.plan.KM(s, rs[0].x()))
+					}
+				}
+			}
+		}
+		if g.Band != nil && !reflect.DeepEqual(g.KM, want) {
+			t.Fatalf("%+v is at %v, not %v", g, kmOrNowhere(g.KM), kmOrNowhere(want))
+		}
+	}
+}
+
 func TestViewsChangeNoSilence(t *testing.T) {
 	const periods, sensors = 60, 4
 	for seed := range uint64(15) {
@@ -63,14 +86,10 @@ func TestViewsChangeNoSilence(t *testing.T) {
 			}
 			s, kind, from, to := r.IntN(3), roster.Kind(r.IntN(2)), instant(), instant()
 			from, to = min(from, to), max(from, to)+1
-			// No sensor is left out by this filter, but with it each note's place is looked up anew.
-			var kept, anew api.Answer
+			var kept api.Answer
 			q := query.Query{Kind: kind, Values: roster.AllValues, From: from, To: to, Watermark: to}
 			l.AppendPart(&kept, q, s, Standing{})
-			q.Filter.Sensors = api.SensorSet{{0, 1000}}
-			if l.AppendPart(&anew, q, s, Standing{}); !reflect.DeepEqual(kept.Gaps, anew.Gaps) {
-				t.Fatalf("seed %d, step %d: the gaps are %+v with kept places, and %+v without", seed, step, kept.Gaps, anew.Gaps)
-			}
+			checkPlaces(t, l, kept.Gaps)
 			q.Watermark, q.Filter = to.Add(-time.Duration(r.Int64N(2e10))), query.Filter{}
 			q.Values.Min, q.AllGaps = roster.Value(r.IntN(900)), r.IntN(3) == 0
 			if r.IntN(2) == 0 {

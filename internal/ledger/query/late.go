@@ -28,7 +28,7 @@ func (l *Late) keep(n News) {
 	case n.Delivered:
 		l.Readings = append(l.Readings, n.reading())
 	default:
-		l.Pending = append(l.Pending, api.Pending{Sensor: int(n.Sensor), Subregion: n.Subregion, Time: taken, Band: Edges(n.Band)})
+		l.Pending = append(l.Pending, n.pending())
 	}
 }
 
@@ -60,9 +60,14 @@ func (f *Feed) passedUnsent(from api.Time) *api.Entries {
 	}
 	unsent := f.standing.changeFor(passed).Entries
 	unsent.Readings = slices.Compact(unsent.Readings)
+	// The entries are in order of subregion.
+	subregion, gaps := -1, []api.Gap(nil)
 	unsent.Pending = slices.DeleteFunc(unsent.Pending, func(p api.Pending) bool {
-		return slices.ContainsFunc(f.standing.gapsIn(p.Subregion), func(g api.Gap) bool {
-			return g.Sensor == p.Sensor && g.From == p.Time && g.Band != nil && reflect.DeepEqual(*g.Band, p.Band)
+		if p.Subregion != subregion {
+			subregion, gaps = p.Subregion, f.standing.gapsIn(p.Subregion)
+		}
+		return slices.ContainsFunc(gaps, func(g api.Gap) bool {
+			return g.Sensor == p.Sensor && g.From == p.Time && g.Band != nil && sameBand(g.Band, &p.Band)
 		})
 	})
 	if unsent.Len() == 0 {
@@ -70,6 +75,8 @@ func (f *Feed) passedUnsent(from api.Time) *api.Entries {
 	}
 	return &unsent
 }
+
+func sameBand(a, b *api.Band) bool { return reflect.DeepEqual(a, b) }
 
 // between returns copies of the readings and pending entries that were taken after from, and up to to.
 func between(e api.Entries, from, to api.Time) (some api.Entries) {

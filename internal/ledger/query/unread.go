@@ -23,13 +23,16 @@ type News struct {
 	Sealed bool
 }
 
-// mostKept bounds the readings that wait for one feed as they came. Any more are read from the ledger.
+// mostKept bounds the readings, and the digests, that wait for one feed as they came. Any more are read from the ledger.
 const mostKept = 1024
 
 // Unread is the ledger's news for one query. However much comes before
 // it is read, the room that it takes is bounded. The zero Unread has none.
 type Unread struct {
 	readings []api.Reading
+	// overdue are digests that are too old to be pending. A round will list them as gaps, so the feed needs them only if its window passes them first.
+	// A link that returns brings thousands, over all the time that it was out, and to read that again for each feed held the ledger's lock for half of the time.
+	overdue []News
 	// The rest of the news is in these subregions, from first to last. Only the ledger can say whether a digest is pending, and where.
 	subregions  []int
 	first, last roster.Time
@@ -49,6 +52,8 @@ func (u *Unread) Note(q *Query, now roster.Time, n News) bool {
 		u.late.keep(n)
 	case n.Delivered && n.Taken <= now && len(u.readings) < mostKept:
 		u.readings = append(u.readings, n.reading())
+	case !n.Delivered && now.Sub(n.Taken) > 2*q.To.Sub(q.Watermark) && len(u.overdue) < mostKept:
+		u.overdue = append(u.overdue, n)
 	default:
 		u.notePlace(&n)
 	}
@@ -62,6 +67,11 @@ func (q *Query) mayWant(n *News) bool {
 
 func (n *News) reading() api.Reading {
 	return api.Reading{Sensor: int(n.Sensor), Subregion: n.Subregion, Time: n.Taken.Stamp(), Value: n.Value.Float(), KM: n.KM}
+}
+
+// pending returns a digest with no place.
+func (n *News) pending() api.Pending {
+	return api.Pending{Sensor: int(n.Sensor), Subregion: n.Subregion, Time: n.Taken.Stamp(), Band: Edges(n.Band)}
 }
 
 func (u *Unread) notePlace(n *News) {
@@ -82,7 +92,13 @@ func (u *Unread) Read(q Query, now roster.Time, known func(Query) api.Entries) (
 		news = known(q)
 	}
 	news.Readings = append(u.readings, news.Readings...)
-	slices.SortFunc(news.Readings, api.Reading.Compare)
+	for i := range u.overdue {
+		news.Pending = append(news.Pending, u.overdue[i].pending())
+	}
+	(&api.Answer{Pending: news.Pending, Readings: news.Readings}).Sort()
 	news.Readings = slices.Compact(news.Readings)
+	news.Pending = slices.CompactFunc(news.Pending, func(a, b api.Pending) bool {
+		return a.Sensor == b.Sensor && a.Subregion == b.Subregion && a.Time == b.Time && sameBand(&a.Band, &b.Band)
+	})
 	return news, u.late
 }

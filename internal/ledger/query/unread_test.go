@@ -59,6 +59,27 @@ func TestReadingsAreKeptAsTheyCameUntilThereAreTooMany(t *testing.T) {
 	}
 }
 
+func TestAnOverdueDigestNeedsNoLedgerAndIsSentOnlyIfTheWindowPassesIt(t *testing.T) {
+	const second = roster.Time(time.Second)
+	q := query.Query{Kind: roster.Pressure, Values: roster.AllValues, Subregions: []int{1}, To: 600 * second, Watermark: 582 * second}
+	answer := func(from roster.Time) *api.Answer {
+		return &api.Answer{From: from.Stamp(), To: (q.To + from).Stamp(), Watermark: (q.Watermark + from).Stamp()}
+	}
+	var feed query.Feed
+	feed.Confirm(feed.Begin(), answer(0))
+	var u query.Unread
+	for _, taken := range []roster.Time{second, 300 * second, second} {
+		u.Note(&q, q.To, query.News{Subregion: 1, Band: roster.Range{Min: 801, Max: 900}, Taken: taken})
+	}
+	news, _ := u.Read(q, q.To, nil)
+	if c := feed.Hear(news); c != nil {
+		t.Errorf("before a round has them as gaps, the reader gets %+v", c)
+	}
+	if c, _ := feed.Confirm(feed.Begin(), answer(2*second)); c == nil || c.Late.Len() != 1 || c.Late.Pending[0].Time != second.Stamp() {
+		t.Errorf("as the window passes the first, the reader gets %+v", c)
+	}
+}
+
 func TestNewsTooLateForTheWindowIsSentOrSaidToBeMissed(t *testing.T) {
 	const minute = roster.Time(time.Minute)
 	high := roster.Range{Min: 801, Max: 900}
