@@ -22,6 +22,7 @@ type gapReader struct {
 	plan  *roster.Plan
 	table excerpt.Silences
 	cuts  []excerpt.Cut
+	kept  []api.Gap
 	// bands are the plan's, once a gap has needed any.
 	bands [roster.Kinds][]api.Band
 }
@@ -31,7 +32,7 @@ var gapReaders = sync.Pool{New: func() any { return new(gapReader) }}
 // takeGapReader returns one that the caller puts back in the pool.
 func takeGapReader(plan *roster.Plan) *gapReader {
 	r := gapReaders.Get().(*gapReader)
-	if r.cuts = r.cuts[:0]; r.plan != plan {
+	if r.cuts, r.kept = r.cuts[:0], r.kept[:0]; r.plan != plan {
 		r.plan, r.bands = plan, [roster.Kinds][]api.Band{}
 	}
 	return r

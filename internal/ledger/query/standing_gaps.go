@@ -7,6 +7,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/excerpt"
 	"example.com/levee/internal/ledger/sheet"
+	"example.com/levee/internal/proto/roster"
 )
 
 // A standing answer's gaps are those of its list and those of its GapSheets together: see sheeted.go.
@@ -35,36 +36,16 @@ func (s *standing) appendSheeted(gaps []api.Gap, chosen func(subregion int) bool
 
 // gapsChangeTo returns the gaps that only this answer has, and those that only the next has.
 func (s *standing) gapsChangeTo(next *standing) (gone, added []api.Gap) {
-	before, after := api.Answer{Gaps: s.Gaps}, api.Answer{Gaps: next.Gaps}
-	if len(s.GapSheets)+len(next.GapSheets) > 0 {
-		// A gap that has moved between a list and a sheet is on both sides, and so in no change.
-		gone, added := s.sheetedChangeTo(next)
-		before.Gaps, after.Gaps = withListed(gone, s.Gaps), withListed(added, next.Gaps)
-		defer excerpt.FreeGaps(before.Gaps)
-		defer excerpt.FreeGaps(after.Gaps)
+	if len(s.GapSheets)+len(next.GapSheets) == 0 {
+		return differentGaps(s.Gaps, next.Gaps)
 	}
-	change := before.ChangeTo(&after)
-	return change.Gone.Gaps, change.Gaps
-}
-
-// withListed adds to some gaps a sorted list of others, and returns them all in order. It uses the room of the first.
-func withListed(gaps, listed []api.Gap) []api.Gap {
-	all := api.Answer{Gaps: append(excerpt.GrowGaps(gaps, len(listed)), listed...)}
-	if len(gaps) > 0 {
-		all.Sort()
-	}
-	return all.Gaps
-}
-
-// sheetedChangeTo is gapsChangeTo for the sheets alone, in any order. It reads no sheet that both have, unless an end of the window has moved across its phases.
-func (s *standing) sheetedChangeTo(next *standing) (gone, added []api.Gap) {
-	plan := next.cursor.Plan
-	was, is := sheetCursor{gapReader: takeGapReader(plan), left: s.Unlisted.Sheeted}, sheetCursor{gapReader: takeGapReader(plan), left: next.Unlisted.Sheeted}
+	was, is := newSheetCursor(next.cursor.Plan, s), newSheetCursor(next.cursor.Plan, next)
 	defer gapReaders.Put(was.gapReader)
 	defer gapReaders.Put(is.gapReader)
 	for before, after := range sheet.Pairs(s.GapSheets, next.GapSheets) {
 		was.moveTo(before)
 		is.moveTo(after)
+		// A sheet that both have need not be read, unless an end of the window has moved across its phases.
 		if before == after {
 			if first, last := sheet.PhasesOf(before); was.cutter.CutsLike(&is.cutter, first, last) {
 				continue
@@ -72,9 +53,16 @@ func (s *standing) sheetedChangeTo(next *standing) (gone, added []api.Gap) {
 		}
 		was.cut(before)
 		is.cut(after)
-		gone, added = was.appendLacking(gone, &is), is.appendLacking(added, &was)
+		was.keepLacking(&is)
+		is.keepLacking(&was)
 	}
-	return gone, added
+	// A gap that has moved between a list and a sheet is on both sides, and so in no change.
+	return differentGaps(was.keptAnd(s.Gaps), is.keptAnd(next.Gaps))
+}
+
+func differentGaps(before, after []api.Gap) (gone, added []api.Gap) {
+	change := (&api.Answer{Gaps: before}).ChangeTo(&api.Answer{Gaps: after})
+	return change.Gone.Gaps, change.Gaps
 }
 
 // sheetCursor goes through an answer's sheets of gaps in order.
@@ -84,6 +72,20 @@ type sheetCursor struct {
 	part   *api.SheetedPart
 	left   []api.SheetedPart
 	cutter excerpt.Cutter
+}
+
+func newSheetCursor(plan *roster.Plan, of *standing) sheetCursor {
+	return sheetCursor{gapReader: takeGapReader(plan), left: of.Unlisted.Sheeted}
+}
+
+// keptAnd returns the gaps that it has kept and those of a sorted list, in order. The result is scratch space.
+func (c *sheetCursor) keptAnd(listed []api.Gap) []api.Gap {
+	if len(c.kept) == 0 {
+		return listed
+	}
+	c.kept = append(excerpt.GrowGaps(c.kept, len(listed)), listed...)
+	(&api.Answer{Gaps: c.kept}).Sort()
+	return c.kept
 }
 
 func (c *sheetCursor) moveTo(s sheet.Sheet) {
@@ -101,8 +103,8 @@ func (c *sheetCursor) cut(s sheet.Sheet) {
 	}
 }
 
-// appendLacking appends the gaps of the present sheet that the other's lacks.
-func (c *sheetCursor) appendLacking(gaps []api.Gap, other *sheetCursor) []api.Gap {
+// keepLacking keeps the gaps of the present sheet that the other's lacks.
+func (c *sheetCursor) keepLacking(other *sheetCursor) {
 	theirs := other.cuts
 	for i := range c.cuts {
 		mine, order := &c.cuts[i], 1
@@ -112,13 +114,12 @@ func (c *sheetCursor) appendLacking(gaps []api.Gap, other *sheetCursor) []api.Ga
 			}
 		}
 		if order != 0 || mine.To != theirs[0].To || c.table.Runs[mine.Run].KM != other.table.Runs[theirs[0].Run].KM {
-			gaps = c.appendGaps(gaps, *mine)
+			c.kept = c.appendGaps(c.kept, *mine)
 		}
 		if order == 0 {
 			theirs = theirs[1:]
 		}
 	}
-	return gaps
 }
 
 // compare orders one of its cuts and one of another's as a Cutter does.

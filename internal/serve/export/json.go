@@ -65,6 +65,9 @@ func (p *pieces) entries(e *api.Entries) {
 	p.text("]")
 }
 
+// cutsAtOnce are written between two looks at whether the piece is full. They fit in its spareRoom.
+const cutsAtOnce = 48
+
 // gaps adds an answer's own, and the shared ones among them.
 func (p *pieces) gaps(own []api.Gap) {
 	next := 0
@@ -74,7 +77,7 @@ func (p *pieces) gaps(own []api.Gap) {
 			for ; next < int(cuts[first].After) && p.pass(); next++ {
 				p.buf = append(p.appendGap(p.buf, &own[next]), ',')
 			}
-			for end < len(cuts) && int(cuts[end].After) <= next {
+			for end < min(len(cuts), first+cutsAtOnce) && int(cuts[end].After) <= next {
 				end++
 			}
 			if source.Cutting == nil {
