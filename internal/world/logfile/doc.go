@@ -2,6 +2,8 @@
 // CSV or TSV, Campbell TOA5, or USGS RDB. It takes files as people save them,
 // and where one could mean two things it stops and names the setting that decides.
 //
+// ReadFile reads a whole file for a scenario. A Follower reads one that grows, for `levee feed`.
+//
 // Text is UTF-8, or has a byte order mark. A refusal that comes of another encoding says so.
 //
 // # What is a gap, and what is refused

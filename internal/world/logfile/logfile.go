@@ -54,6 +54,20 @@ type Spec struct {
 
 	// measurement is the Column of the Spec whose barometer this one reads.
 	measurement string
+
+	// fed is set if a Follower reads it. The text is then some of a file's lines, whose numbers are in
+	// lines, and skipped has the damaged ones. DateOrder and Decimal are set once a piece has settled them.
+	fed     bool
+	lines   []int
+	skipped map[int]bool
+}
+
+// lineOf returns the number in the file of a line of the text.
+func (s *Spec) lineOf(line int) int {
+	if s.fed {
+		return s.lines[line-1]
+	}
+	return line
 }
 
 // Kind returns what a checked Spec measures, which follows from its unit.
@@ -171,12 +185,27 @@ func parse(text string, spec *Spec) ([]Sample, error) {
 	if len(text) > maxSize {
 		return nil, fmt.Errorf("the file is over %d MiB: keep only the columns and dates to replay", maxSize>>20)
 	}
-	t, err := readTable(text, spec)
-	if err != nil {
+	samples, err := parseRows(text, spec)
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if len(t.rows) == 0 {
+	case len(samples) == 0:
 		return nil, errors.New("no row of data follows the column names")
+	case !slices.ContainsFunc(samples, Sample.measured):
+		return nil, fmt.Errorf("column %q holds no measurement", spec.Column)
+	}
+	u, _ := unitOf(spec.Unit)
+	for i := range samples {
+		samples[i].Value *= u.size
+	}
+	return inOrder(samples)
+}
+
+// parseRows returns a Sample for each row, in the file's order and the Spec's unit.
+func parseRows(text string, spec *Spec) ([]Sample, error) {
+	t, err := readTable(text, spec)
+	if err != nil || len(t.rows) == 0 {
+		return nil, err
 	}
 	times, err := readTimes(t.rows, spec)
 	if err != nil {
@@ -192,13 +221,9 @@ func parse(text string, spec *Spec) ([]Sample, error) {
 	if err := checkEnded(t.rows, cells, spec); err != nil {
 		return nil, err
 	}
-	u, _ := unitOf(spec.Unit)
 	samples := make([]Sample, len(t.rows))
 	for i, r := range t.rows {
-		samples[i] = Sample{Time: times[i], Value: (cells[i]*cmp.Or(spec.Scale, 1) + spec.Offset) * u.size, line: r.line, remark: r.remark}
+		samples[i] = Sample{Time: times[i], Value: cells[i]*cmp.Or(spec.Scale, 1) + spec.Offset, line: r.line, remark: r.remark}
 	}
-	if !slices.ContainsFunc(samples, Sample.measured) {
-		return nil, fmt.Errorf("column %q holds no measurement", spec.Column)
-	}
-	return inOrder(samples)
+	return samples, nil
 }

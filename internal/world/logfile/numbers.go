@@ -76,11 +76,11 @@ func readNumbers(t *table, times []time.Time, spec *Spec) ([]float64, error) {
 		case ok, index(missingWords, text) >= 0, text == "", index(spec.Missing, text) >= 0, t.rdb && !strings.ContainsAny(text, digits):
 			values[i] = math.NaN()
 		case strings.Trim(text, digits+".,+- ") == "":
-			return nil, fmt.Errorf("line %d: %.40q is not a number with a decimal %s: correct it, or list it under missing", r.line, text, mark)
+			return nil, damagedRow(r.line, "%.40q is not a number with a decimal %s: correct it, or list it under missing", text, mark)
 		case startsNumber(text):
-			return nil, fmt.Errorf("line %d: %.40q is not a number alone: leave only that in the cell, or check that column %q is the measurement's", r.line, text, spec.Column)
+			return nil, damagedRow(r.line, "%.40q is not a number alone: leave only that in the cell, or check that column %q is the measurement's", text, spec.Column)
 		default:
-			return nil, fmt.Errorf("line %d: %.40q is not a number: correct it, or list it under missing", r.line, text)
+			return nil, damagedRow(r.line, "%.40q is not a number: correct it, or list it under missing", text)
 		}
 	}
 	inTimeOrder(values, times, dropCodes)
@@ -163,12 +163,20 @@ func decimalMark(t *table, spec *Spec) (string, error) {
 		withComma, commaFits := parseNumber(cell, comma)
 		switch {
 		case pointFits && !commaFits:
-			return point, nil
+			return spec.settleDecimal(point), nil
 		case commaFits && !pointFits:
-			return comma, nil
+			return spec.settleDecimal(comma), nil
 		case pointFits && doubt == nil && (t.delimiter == ';' || strings.Contains(cell, ",")):
 			doubt = fmt.Errorf("line %d: %q could be %v or %v: set decimal to %s or %s", r.line, cell, withPoint, withComma, point, comma)
 		}
 	}
 	return point, doubt
+}
+
+// settleDecimal keeps a mark for the later pieces of a file that is followed, and returns it.
+func (s *Spec) settleDecimal(mark string) string {
+	if s.fed {
+		s.Decimal = mark
+	}
+	return mark
 }

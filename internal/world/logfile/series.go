@@ -10,7 +10,7 @@ import (
 )
 
 // Sample is a value that stands from its time until the next Sample's. Value
-// is in kPa or percent, and NaN if it is missing.
+// is in kPa or percent, or from a Follower in its Column's unit, and NaN if it is missing.
 type Sample struct {
 	Time  time.Time
 	Value float64
@@ -40,8 +40,7 @@ func (s *Series) At(t time.Time) float64 {
 // inOrder sorts the samples and merges rows of the same time. A row that was
 // collected again later may fill a hole, but must not disagree.
 func inOrder(samples []Sample) ([]Sample, error) {
-	slices.SortStableFunc(samples, func(a, b Sample) int { return a.Time.Compare(b.Time) })
-	samples = dropEvents(samples)
+	samples = inOrderOfTime(samples)
 	advice := "a replay takes one instrument, and a logger that follows daylight saving needs a named zone"
 	if tooCoarse(samples) {
 		advice = "the times are too coarse to tell the rows apart, so write them more finely, or keep one instrument and one row for each time"
@@ -60,6 +59,12 @@ func inOrder(samples []Sample) ([]Sample, error) {
 		}
 	}
 	return merged, nil
+}
+
+// inOrderOfTime sorts the samples, and leaves out the rows that only tell of an event.
+func inOrderOfTime(samples []Sample) []Sample {
+	slices.SortStableFunc(samples, func(a, b Sample) int { return a.Time.Compare(b.Time) })
+	return dropEvents(samples)
 }
 
 // tooCoarse reports whether the closest of the ordered times are one second, minute or

@@ -81,12 +81,17 @@ func readTable(text string, spec *Spec) (*table, error) {
 	t := &table{delimiter: f.delimiter}
 	s := &section{header: numberedHeader(spec)}
 	named := s.header == nil
+	// The text has so many lines with a line end. last is the line of its last record, which is unended if it has none.
+	ended, last, unended := strings.Count(text, "\n"), 0, false
 	for r, err := range records(text, f.delimiter) {
 		if err != nil {
 			return nil, err
 		}
+		unended = r.line > ended
+		r.line = spec.lineOf(r.line)
+		last = r.line
 		switch h := headerOf(r, spec); {
-		case describesLogger(r):
+		case describesLogger(r), spec.skipped[r.line]:
 		case named && h != nil && len(r.cells) > 1 && (f.commented || !r.comment):
 			if err := t.end(s, spec); err != nil {
 				return nil, err
@@ -98,11 +103,11 @@ func readTable(text string, spec *Spec) (*table, error) {
 			err = t.add(s, r, spec)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", r.line, err)
+			return nil, lineError{r.line, err}
 		}
 	}
-	if last := len(s.rows) - 1; last >= 0 {
-		s.rows[last].unended = s.rows[last].line > strings.Count(text, "\n")
+	if n := len(s.rows); n > 0 {
+		s.rows[n-1].unended = unended && s.rows[n-1].line == last
 	}
 	return t, t.end(s, spec)
 }
@@ -154,7 +159,7 @@ func (t *table) add(s *section, r *record, spec *Spec) error {
 	case s.renamed != 0:
 		return fmt.Errorf("line %d seems to give the columns new names: give them the names above, split the file there, or begin that line with #", s.renamed)
 	case len(r.cells) > h.named && (r.width > h.width || t.splitNumber(r, h.named)):
-		return fmt.Errorf("%d cells under %d column names: put quotes round cells that hold a %q", len(r.cells), h.named, t.delimiter)
+		return damage{fmt.Errorf("%d cells under %d column names: put quotes round cells that hold a %q", len(r.cells), h.named, t.delimiter)}
 	case len(t.rows)+len(s.rows) >= maxRows:
 		return fmt.Errorf("the file has over %d rows: keep only the dates to replay", maxRows)
 	}

@@ -80,10 +80,13 @@ func isDate(cell string) bool { return dateStart().MatchString(cell) }
 
 // dateOrder returns the one order in which the dates can be read. Orders that
 // agree on every date count as one.
-func dateOrder(stamps []stamp, rows []row) (string, error) {
+func dateOrder(stamps []stamp, rows []row, spec *Spec) (string, error) {
 	orders := dateOrders
 	for _, s := range stamps {
 		if len(orders) == 1 {
+			if spec.fed {
+				spec.DateOrder = orders[0]
+			}
 			return orders[0], nil
 		}
 		if _, plain := s.day(plainDates); plain {
@@ -117,7 +120,7 @@ func dateOrder(stamps []stamp, rows []row) (string, error) {
 func (s *stamp) instants(order string, zones map[string]*time.Location) ([]time.Time, error) {
 	day, ok := s.day(slices.Concat(plainDates, orderDates[order], spreadsheetDates))
 	if !ok {
-		return nil, fmt.Errorf("%.40q is not a date and time: use a form such as 2024-01-31 13:45:00, the same in every row", s.text)
+		return nil, damage{fmt.Errorf("%.40q is not a date and time: use a form such as 2024-01-31 13:45:00, the same in every row", s.text)}
 	}
 	zone := zones[s.zone]
 	if zone == nil {
@@ -184,13 +187,13 @@ func readTimes(rows []row, spec *Spec) ([]time.Time, error) {
 	for i, r := range rows {
 		stamps[i], err = stampOf(r.stamp())
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", r.line, err)
+			return nil, lineError{r.line, damage{err}}
 		}
 		stamps[i].zone = cmp.Or(stamps[i].zone, r.cells[zoneCell])
 	}
 	order := spec.DateOrder
 	if order == "" {
-		if order, err = dateOrder(stamps, rows); err != nil {
+		if order, err = dateOrder(stamps, rows, spec); err != nil {
 			return nil, err
 		}
 	}
@@ -198,7 +201,7 @@ func readTimes(rows []row, spec *Spec) ([]time.Time, error) {
 	for i, s := range stamps {
 		choices[i], err = s.inZone(rows[i].header.zone, spec.Zone, order, zones)
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", rows[i].line, err)
+			return nil, lineError{rows[i].line, err}
 		}
 	}
 	return choose(choices, rows)

@@ -2,7 +2,6 @@ package logfile
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"strings"
 	"time"
@@ -36,9 +35,9 @@ func checkTorn(rows []row, spec *Spec) error {
 		switch cell := r.cells[valueCell]; {
 		case !r.endsInValue():
 		case 2*longer > len(measured) && decimals(cell) < max(1, written.decimals):
-			return fmt.Errorf("line %d: the row seems cut short at %.40q: complete or remove it", r.line, cell)
+			return damagedRow(r.line, "the row seems cut short at %.40q: complete or remove it", cell)
 		case r.unended && written.exceeds(cell, spec):
-			return fmt.Errorf("line %d: the row seems cut short at %.40q: remove it or, if it is whole, add a line end", r.line, cell)
+			return damagedRow(r.line, "the row seems cut short at %.40q: remove it or, if it is whole, add a line end", cell)
 		}
 	}
 	return nil
@@ -64,7 +63,7 @@ func checkShifted(rows []row) error {
 			}
 			value, was := r.cells[valueCell], whole.cells[valueCell]
 			if jump := apart(value, was); 4*apart(r.left, was) < min(jump, apart(r.left, whole.left)) && 4*apart(value, whole.right) < jump {
-				return fmt.Errorf("line %d: the row seems to lack a cell before %.40q: put in an empty one, or end the row with one if its last is missing", r.line, r.left)
+				return damagedRow(r.line, "the row seems to lack a cell before %.40q: put in an empty one, or end the row with one if its last is missing", r.left)
 			}
 		}
 	}
@@ -81,7 +80,7 @@ func checkStamps(rows []row, times []time.Time) error {
 		}
 		ascending := i > 1 && times[i-2].Before(times[i-1]) && (i+1 == len(rows) || times[i-1].Before(times[i+1]))
 		if (ascending || i == 1 && r.unended) && times[i].Before(times[i-1]) || ascending && endsEarly(r.stamp(), rows[i-1].stamp()) && offStep(times, i) {
-			return fmt.Errorf("line %d: the row seems cut short at %.40q: remove it or, if it is whole, write its time in full", r.line, r.stamp())
+			return damagedRow(r.line, "the row seems cut short at %.40q: remove it or, if it is whole, write its time in full", r.stamp())
 		}
 	}
 	return nil

@@ -1,7 +1,6 @@
 package logfile
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -72,7 +71,7 @@ func checkEnded(rows []row, values []float64, spec *Spec) error {
 	}
 	for _, m := range torn {
 		if m.endsInValue() {
-			return fmt.Errorf("line %d: the row seems cut short at %.40q: remove it or, if it is whole, write it in full, with decimals", m.line, m.text)
+			return damagedRow(m.line, "the row seems cut short at %.40q: remove it or, if it is whole, write it in full, with decimals", m.text)
 		}
 	}
 	return nil

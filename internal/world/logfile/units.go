@@ -137,7 +137,7 @@ func (m mention) check(text string, spec *Spec) error {
 	case spec.Scale != 0: // a scaled column is in the file's unit no longer
 	case m.contradicts(spec):
 		return fmt.Errorf("the file gives %q in %s, but the scenario says %s: correct the unit or, if the file is wrong, set scale to 1", spec.Column, m.written, spec.Unit)
-	case withAir && spec.Barometer == "" && spec.Offset == 0:
+	case withAir && !spec.fed && spec.Barometer == "" && spec.Offset == 0:
 		return fmt.Errorf("the file gives %q as absolute pressure: name a barometer, or subtract the air with offset", spec.Column)
 	}
 	return nil
