@@ -28,6 +28,8 @@ linters:
             - {pkg: example.com/levee/internal/gateway, desc: the checker judges on its own}
             - {pkg: example.com/levee/internal/serve, desc: the checker judges on its own}
             - {pkg: example.com/levee/internal/daemon, desc: the checker judges on its own}
+    misspell:
+      ignore-rules: [mosquitto]
     forbidigo:
       forbid:
         - {pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$', msg: state machines read no clock}

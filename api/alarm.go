@@ -22,10 +22,13 @@ const (
 	Clock        AlarmKind = "clock"
 	Disk         AlarmKind = "disk"
 	Certificate  AlarmKind = "certificate"
+	// InstrumentLimit is for an instrument whose reading passes one of its limits, and InstrumentSilent for one that is overdue.
+	InstrumentLimit  AlarmKind = "instrument-limit"
+	InstrumentSilent AlarmKind = "instrument-silent"
 )
 
 // AlarmKinds lists every kind.
-var AlarmKinds = []AlarmKind{Danger, Misbehaviour, Silence, NodeDown, ControlDown, Clock, Disk, Certificate}
+var AlarmKinds = []AlarmKind{Danger, Misbehaviour, Silence, NodeDown, ControlDown, Clock, Disk, Certificate, InstrumentLimit, InstrumentSilent}
 
 // Alarm is the trouble of one kind in one block of the levee. Suspects read "storage 2" or "sensor 8123"; Proven
 // lists those against whom there is signed evidence.
@@ -107,14 +110,14 @@ func (a *Alarm) Title() string {
 	return string(a.Kind) + " (" + string(a.Level) + ")"
 }
 
-// CompareGravity returns a positive number if a is graver than b. A danger is graver than a silence, and that than any other kind.
+// CompareGravity returns a positive number if a is graver than b. A danger or an instrument's limit is graver than a silence, and that than any other kind.
 // Then the level decides, and then the step.
 func CompareGravity(a, b *Alarm) int {
 	class := func(a *Alarm) int {
 		switch {
 		case a.Level == LevelAction:
 			return 3
-		case a.Kind == Danger:
+		case a.Kind == Danger, a.Kind == InstrumentLimit:
 			return 2
 		case a.Kind == Silence:
 			return 1

@@ -14,6 +14,9 @@ const (
 	TooSoonProblem = "urn:levee:too-soon"
 )
 
+// InstrumentsKind is the Kind of an ExportPiece that has instruments' readings.
+const InstrumentsKind = "instruments"
+
 // Manifest lists an export of the window From < time <= To. The Authority has signed each piece, and all else follows from those.
 type Manifest struct {
 	Version int    `json:"version"`
@@ -27,7 +30,7 @@ type Manifest struct {
 	// Unreachable is the subregions whose alarms or actions may be lacking: those that the first piece
 	// names, and those whose readings were signed after it.
 	Unreachable []int `json:"unreachable,omitempty"`
-	// Rows counts those of each table: readings, gaps, labels, alarms and actions.
+	// Rows counts those of each table: readings, gaps, labels, alarms and actions, and the first three for instruments.
 	Rows map[string]int `json:"rows"`
 	// Pieces begins with the one that has the alarms and the operator log.
 	Pieces []ExportPiece `json:"pieces"`
@@ -40,7 +43,7 @@ type ExportPiece struct {
 	From       Time   `json:"from"`
 	To         Time   `json:"to"`
 	Subregions string `json:"subregions"`
-	// Label is the worst of the subregions that had begun by To, and empty if none had. Watermark is never before To.
+	// Label is the worst of the subregions that had begun by To, and empty if none had. Watermark is before To only for instruments that may yet report.
 	Label     Label `json:"label,omitempty"`
 	Watermark Time  `json:"watermark,omitempty"`
 	// Expired is set if the window reaches into data that is no longer kept. It is the time up to which that is so.
@@ -48,6 +51,8 @@ type ExportPiece struct {
 	Coverage
 	// Unjudged is those of Unreachable whose late readings are about to be judged for danger, so that it is worth asking again.
 	Unjudged []int `json:"unjudged,omitempty"`
+	// Instruments is set on the alarms and the operator log, if the export must have pieces of InstrumentsKind too.
+	Instruments bool `json:"instruments,omitempty"`
 	// Export is the same in all the pieces of one export, and in no other. Release 0.5.0 wrote none.
 	Export  string       `json:"export,omitempty"`
 	Files   []ExportFile `json:"files"`

@@ -276,8 +276,9 @@ paths:
         Both `from` and `to` are required. Over 6,000,000 readings or 200,000 gaps get 400 with the type `urn:levee:too-many`.
         A window that the watermark has yet to pass gets 409 with the type `urn:levee:too-soon`.
         If it reaches into expired data, `expired` in `piece.json` says up to when.
+        A piece of instruments has 1,000,000 rows at most, and waits only for the window to end.
       parameters:
-        - $ref: "#/components/parameters/kind"
+        - {name: kind, in: query, required: true, schema: {type: string, enum: [pressure, moisture, instruments]}}
         - $ref: "#/components/parameters/subregions"
         - $ref: "#/components/parameters/district"
         - $ref: "#/components/parameters/from"
@@ -433,6 +434,121 @@ paths:
         "200":
           description: The rules are on two disks. Control processes that were not reached get them when they are back.
           content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/instruments:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    get:
+      operationId: instruments
+      summary: The fixed instruments that are declared, with how each stands
+      parameters:
+        - $ref: "#/components/parameters/names"
+        - $ref: "#/components/parameters/quantity"
+        - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/district"
+      responses:
+        "200":
+          description: The instruments, in the order of their names.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Instruments"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/instruments/readings:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    get:
+      operationId: instrumentReadings
+      summary: Instruments' readings, with a label for each instrument and every missing reading
+      description: Over 1,000,000 readings, missing ones and steps get 400 with the type `urn:levee:too-many`.
+      parameters:
+        - $ref: "#/components/parameters/names"
+        - $ref: "#/components/parameters/quantity"
+        - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/district"
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - {name: step, in: query, description: "Sum the readings up in steps of this length, counted from midnight UTC.", example: 1h, schema: {type: string}}
+        - {name: format, in: query, description: "CSV has a row for each reading and each missing one, or for each step, with its label.", schema: {type: string, enum: [json, csv], default: json}}
+      responses:
+        "200":
+          description: The answer.
+          headers: {Levee-Label: {$ref: "#/components/headers/Label"}}
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/InstrumentAnswer"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/instruments/stream:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    get:
+      operationId: instrumentStream
+      summary: Follow instruments' readings in a window that slides
+      description: >-
+        Each second has an event `instruments`, whose data is an `InstrumentAnswer`. The first is whole. A later one has the whole answer's label,
+        and only the instruments that have changed, each with its new readings and all of its gaps. The window may have 100,000 rows.
+        After a break, open the stream again, and it begins with the whole window.
+      parameters:
+        - $ref: "#/components/parameters/names"
+        - $ref: "#/components/parameters/quantity"
+        - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/district"
+        - {name: last, in: query, required: true, description: The length of the window. A reading that comes later than that is not sent., example: 6h, schema: {type: string}}
+      responses:
+        "200":
+          description: Server-sent events.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/instruments/schedules:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    get:
+      operationId: instrumentSchedules
+      summary: How some instruments are declared, without their readings. A poster's token may ask this
+      parameters: [{name: names, in: query, required: true, example: "river,well-1", schema: {type: string}}]
+      responses:
+        "200":
+          description: The instruments.
+          content: {application/json: {schema: {$ref: "#/components/schemas/InstrumentSchedules"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/instruments/apply:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    post:
+      operationId: applyInstruments
+      summary: Declare instruments, or change those of the same names
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [instruments]
+              properties:
+                by: {type: string, maxLength: 100}
+                comment: {type: string, maxLength: 1000}
+                request_id: {$ref: "#/components/schemas/RequestID"}
+                district: {type: string, description: "Where they all lie. By default that is the token's district, or else the whole network."}
+                instruments: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Instrument"}}
+                prune: {type: boolean, description: Remove the others that lie there. Their readings are kept.}
+      responses:
+        "200":
+          description: The change is on two disks.
+          content: {application/json: {schema: {$ref: "#/components/schemas/InstrumentsApplied"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/instruments/post:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    post:
+      operationId: postReadings
+      summary: Post instruments' readings. It needs a poster's or an operator's token
+      description: >-
+        The body has up to 100,000 readings in 4 MiB. One that begins with a bracket is SenML (RFC 8428), and any other is CSV with the
+        columns `instrument`, `time` and `value`, or `time` and one for each instrument. A bad body gets 400 with its line, and none of it is stored.
+        After any other failure, send it again.
+      requestBody:
+        required: true
+        content:
+          application/senml+json: {schema: &senml {type: array, items: {type: object}, example: [{n: river, t: 1800000000, v: 2.5}]}}
+          application/json: {schema: *senml}
+          text/csv: {schema: {type: string}}
+      responses:
+        "200":
+          description: All of it is on two disks.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Posted"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/map:
     parameters: [{$ref: "#/components/parameters/era"}]
@@ -791,6 +907,8 @@ components:
   parameters:
     export: {name: export, in: query, description: A random id that is the same for all the pieces of one export. It is signed with each., schema: {type: string, pattern: "^[A-Za-z0-9_-]{0,64}$"}}
     before: {name: before, in: query, description: The `more.before` of the last page. It needs a `limit`., schema: {type: string}}
+    names: {name: names, in: query, description: Only these instruments., example: "river,well-1", schema: {type: string}}
+    quantity: {name: quantity, in: query, description: Only instruments that measure this., example: level, schema: {type: string}}
     kind: {name: kind, in: query, required: true, schema: {$ref: "#/components/schemas/Kind"}}
     above: {name: above, in: query, description: Strict lower bound., schema: {type: number}}
     below: {name: below, in: query, description: Strict upper bound., schema: {type: number}}
@@ -1494,7 +1612,7 @@ components:
       required: &actionRequired [at, what, subject, by, comment]
       properties: &actionProperties
         at: {$ref: "#/components/schemas/Time"}
-        what: {type: string, enum: [ack, clear, retire, enroll, revoke, withdraw, rules, note, add-token, revoke-token, rotate-token, rekey, add-host, change-host, remove-host, move, settings, grow]}
+        what: {type: string, enum: [ack, clear, retire, enroll, revoke, withdraw, rules, note, instruments, add-token, revoke-token, rotate-token, rekey, add-host, change-host, remove-host, move, settings, grow]}
         subject: {type: string}
         by: {type: string}
         comment: {type: string}
@@ -1596,7 +1714,7 @@ components:
       required: [name, role, duty]
       properties:
         name: {type: string}
-        role: {type: string, enum: [viewer, operator]}
+        role: {type: string, enum: [viewer, operator, poster]}
         duty: {type: boolean, description: Its queries go first under overload.}
         built_in: {type: boolean}
         district: {type: string, description: The only district in which it can change anything.}
@@ -1615,7 +1733,7 @@ components:
       required: [name, role]
       properties:
         name: {type: string, maxLength: 64}
-        role: {type: string, enum: [viewer, operator]}
+        role: {type: string, enum: [viewer, operator, poster]}
         duty: {type: boolean}
         district: {type: string, description: "It can change things only in this district, and cannot make tokens or backups. It can read everything."}
         expires: {$ref: "#/components/schemas/Time"}
@@ -1648,7 +1766,7 @@ components:
       required: [id, kind, subregions, processes, affected, opened, raised, closed, suspects, proven, reason, acknowledged, acknowledgements]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [danger, misbehaviour, silence, node-down, control-down, clock, disk, certificate]}
+        kind: {type: string, enum: [danger, misbehaviour, silence, node-down, control-down, clock, disk, certificate, instrument-limit, instrument-silent]}
         subregions: {type: array, items: {type: integer}, description: "Where the trouble is now; once closed, wherever it was."}
         processes: {type: array, items: {type: string, example: control 1}, description: "Control processes in trouble, likewise."}
         affected: {type: array, items: {type: integer}, description: Every subregion that the alarm has covered.}
@@ -1776,6 +1894,110 @@ components:
         count: {type: integer, minimum: 0, description: "The fewest readings that must be beyond the limit; for a rise, the fewest to judge by."}
         over: {type: string, default: 2m, description: "How far back readings count, up to 1h."}
         within: {type: number, description: Judge each length of so many metres on its own.}
+    Instrument:
+      type: object
+      description: A fixed instrument. It owes a reading at `from` and at each `interval` after that. Those times are its slots.
+      required: [name, quantity, unit, km, interval]
+      properties:
+        name: {type: string, maxLength: 80}
+        quantity: {type: string, maxLength: 32, example: level}
+        unit: {type: string, maxLength: 32, example: m}
+        km: {type: number}
+        subregion: {type: integer, description: The server fills it in from `km`.}
+        interval: {type: string, description: A minute or more., example: 15m}
+        delay: {type: string, description: How long after its slot a reading may come. The default is two intervals.}
+        from: {$ref: "#/components/schemas/Time"}
+        until: {$ref: "#/components/schemas/Time"}
+        above: {type: number, description: A higher reading raises an alarm.}
+        below: {type: number, description: A lower reading raises an alarm.}
+    InstrumentsApplied:
+      type: object
+      required: [added, changed, removed, unlisted]
+      properties:
+        added: {type: array, items: {type: string}}
+        changed: {type: array, items: {type: string}}
+        removed: {type: array, items: {type: string}}
+        unlisted: {type: integer, description: How many the request left out that stay.}
+        applied: {$ref: "#/components/schemas/Action"}
+        unreached_controls: {type: array, items: {type: integer}}
+        lacking_shards: {type: array, items: {type: integer}}
+        unstored: {type: boolean}
+    InstrumentSchedules:
+      type: object
+      required: [instruments]
+      properties:
+        instruments: {type: array, items: {$ref: "#/components/schemas/Instrument"}}
+    Instruments:
+      type: object
+      required: [instruments]
+      properties:
+        instruments: {type: array, items: {$ref: "#/components/schemas/InstrumentStatus"}}
+    InstrumentStatus:
+      allOf:
+        - $ref: "#/components/schemas/Instrument"
+        - type: object
+          required: [state]
+          properties:
+            state: {type: string, enum: [ok, beyond-limit, silent, waiting, ended, unknown]}
+            latest: {$ref: "#/components/schemas/InstrumentReading"}
+    InstrumentReading:
+      type: object
+      required: [time, value]
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        value: {type: number}
+    Posted:
+      type: object
+      required: [readings, instruments]
+      properties:
+        readings: {type: integer}
+        instruments: {type: integer}
+        awaits_storage: {type: boolean, description: "Storage is out, so both disks are the control center's."}
+    InstrumentAnswer:
+      type: object
+      required: [label, from, to, witnessed, instruments]
+      properties:
+        label: {$ref: "#/components/schemas/Label"}
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        witnessed: {type: boolean, description: Always false. Nothing stands behind these readings but the token that posted them.}
+        instruments: {type: array, items: {$ref: "#/components/schemas/InstrumentPart"}}
+    InstrumentPart:
+      allOf:
+        - $ref: "#/components/schemas/Instrument"
+        - type: object
+          required: [label, watermark, due, missing, readings, gaps, conflicts]
+          properties:
+            label: {$ref: "#/components/schemas/Label"}
+            reason: {type: string}
+            watermark: {$ref: "#/components/schemas/Time"}
+            due: {type: integer, description: "The slots in the window, up to the watermark."}
+            missing: {type: integer, description: Those of them without a value.}
+            readings: {type: array, items: {$ref: "#/components/schemas/InstrumentReading"}}
+            gaps: {type: array, items: {$ref: "#/components/schemas/InstrumentGap"}}
+            conflicts: {type: array, description: The times that have more than one value., items: {$ref: "#/components/schemas/Time"}}
+            steps: {type: array, description: "With `step`, in place of the readings and gaps.", items: {$ref: "#/components/schemas/InstrumentStep"}}
+    InstrumentGap:
+      type: object
+      description: A run of slots without a value. `from` is the first of them, and `to` the last.
+      required: [from, to, missing, cause]
+      properties:
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        missing: {type: integer}
+        cause: {type: string, enum: [not-posted, no-value]}
+    InstrumentStep:
+      type: object
+      required: [from, to, label, count, missing, min, mean, max]
+      properties:
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        label: {$ref: "#/components/schemas/Label"}
+        count: {type: integer}
+        missing: {type: integer}
+        min: {type: number, nullable: true}
+        mean: {type: number, nullable: true}
+        max: {type: number, nullable: true}
     Rules:
       type: object
       required: [rules, applied]

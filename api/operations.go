@@ -28,6 +28,8 @@ const (
 	// VerbRules replaces the danger rules, and VerbNote only adds to the log.
 	VerbRules = "rules"
 	VerbNote  = "note"
+	// VerbInstruments declares, changes or removes instruments.
+	VerbInstruments = "instruments"
 )
 
 // Action is something that an operator did.

@@ -28,6 +28,8 @@ type Reach struct {
 const (
 	RoleViewer   = "viewer"
 	RoleOperator = "operator"
+	// RolePoster can post instruments' readings, and do nothing else.
+	RolePoster = "poster"
 )
 
 // Token describes a token that has not been revoked.

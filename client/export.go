@@ -171,9 +171,16 @@ func (c *Client) scopeOf(ctx context.Context, r ExportRequest, status *api.Statu
 // wanted returns the pieces of readings that are still to be asked for, oldest first, since those expire first.
 func (e *exportDir) wanted(scope api.ExportPiece, status *api.Status) (wanted []api.ExportPiece, err error) {
 	all, err := api.ParseSubregions(scope.Subregions)
+	var held []api.ExportPiece
+	for _, p := range e.pieces {
+		held = append(held, p.ExportPiece)
+	}
 	for some := range slices.Chunk(all, pieceSubregions) {
-		step := pieceLength(float64(status.Sensors*len(some)) / float64(status.Subregions) / status.PeriodSeconds)
-		for _, kind := range manifest.Kinds {
+		for _, kind := range manifest.KindsOf(held) {
+			step := pieceLength(float64(status.Sensors*len(some)) / float64(status.Subregions) / status.PeriodSeconds)
+			if kind == api.InstrumentsKind {
+				step = pieceLength(0) // one that would be too large is cut in halves
+			}
 			begins := e.beginnings(kind, some.String())
 			for p := (api.ExportPiece{Export: scope.Export, Kind: kind, Subregions: some.String(), From: scope.From}); p.From < scope.To; p.From = p.To {
 				p.To = min(scope.To, p.From-p.From%step+step)
@@ -184,7 +191,9 @@ func (e *exportDir) wanted(scope api.ExportPiece, status *api.Status) (wanted []
 				if have {
 					p.To = saved.To
 				}
-				if !have || saved.damaged || saved.unsigned || saved.Label == api.Unavailable {
+				// An instrument's reading may be posted at any time.
+				mayGain := kind == api.InstrumentsKind && (saved.Label != api.Complete || saved.Watermark < saved.To)
+				if !have || saved.damaged || saved.unsigned || saved.Label == api.Unavailable || mayGain {
 					wanted = append(wanted, p)
 				}
 			}

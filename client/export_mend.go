@@ -39,12 +39,14 @@ func (e *exportDir) isBetter(old savedPiece, fetched []fetchedPiece) bool {
 // mayHaveMore reports whether a saved piece may have a row that those which replace it lack. A gap counts, since its band can be all that is known of a flood.
 func mayHaveMore(old savedPiece, fetched []fetchedPiece) bool {
 	changes := slices.ContainsFunc(old.Files, func(f api.ExportFile) bool {
-		return f.Rows > 0 && f.Table != "labels" && !slices.Contains(fetched[0].Files, f)
+		return f.Rows > 0 && !strings.HasSuffix(f.Table, "labels") && !slices.Contains(fetched[0].Files, f)
 	})
 	return changes && !old.fresh && slices.ContainsFunc(fetched, func(p fetchedPiece) bool { return p.Label != api.Complete })
 }
 
-func hasFacts(f api.ExportFile) bool { return f.Table != "gaps" && f.Table != "labels" }
+func hasFacts(f api.ExportFile) bool {
+	return !strings.HasSuffix(f.Table, "gaps") && !strings.HasSuffix(f.Table, "labels")
+}
 
 func vouches(p api.ExportPiece) bool { return p.Label != "" && p.Label != api.Unavailable }
 

@@ -49,7 +49,7 @@ func TestAFolderImportsOnlyThoseBelowIt(t *testing.T) {
 
 // The compiler keeps the parts of a control process from importing it. This keeps them from each other, but for the office's records.
 func TestThePartsOfControlMeetOnlyThroughInterfaces(t *testing.T) {
-	parts := []string{"shard/audit", "shard/carried", "shard/history", "shard/local", "alarm/watch"}
+	parts := []string{"shard/audit", "shard/carried", "shard/history", "shard/local", "shard/posts", "alarm/watch"}
 	for _, part := range append([]string{"shard/office", "shard/view"}, parts...) {
 		pkg, err := build.ImportDir(part, 0)
 		if err != nil {

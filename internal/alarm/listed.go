@@ -35,7 +35,7 @@ func listed(in Incident, turn int) *Listed {
 		l.rank = rankOpen
 	case a.Acknowledged != nil:
 		l.rank = rankSeen
-	case a.Kind == api.Danger:
+	case a.Kind == api.Danger, a.Kind == api.InstrumentLimit:
 		l.rank = rankUnseenDanger
 	default:
 		l.rank = rankUnseen

@@ -84,6 +84,9 @@ func printExport(out io.Writer, m *api.Manifest) {
 	}
 	fmt.Fprintf(out, "\ntables      %s, %s, %s, %s\n",
 		count(m.Rows["readings"], "reading"), count(m.Rows["gaps"], "gap"), count(m.Rows["alarms"], "alarm"), count(m.Rows["actions"], "action"))
+	if m.Rows["instrument_labels"] > 0 {
+		fmt.Fprintf(out, "instruments %s, %s, with their labels in instrument_labels*.parquet\n", count(m.Rows["instrument_readings"], "reading"), count(m.Rows["instrument_gaps"], "gap"))
+	}
 	if len(m.Unreachable) > 0 {
 		fmt.Fprintf(out, "lacking     alarms and actions of %s may be missing: their records or readings were out of reach, expired or not yet judged\n", api.Subregions(m.Unreachable).Named(nil))
 	}

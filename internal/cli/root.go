@@ -45,6 +45,8 @@ func rootCommand() *cobra.Command {
 		alarmsCommand,
 		rulesCommand,
 		sensorsCommand,
+		instrumentsCommand,
+		feedCommand,
 		maintenanceCommand,
 		actionsCommand,
 		tokensCommand,

@@ -78,11 +78,11 @@ func addTokenCommand(find func() (client.Config, error), asJSON *bool) *cobra.Co
 		Args:    cobra.ExactArgs(1),
 	}
 	var request api.TokenRequest
-	cmd.Flags().StringVar(&request.Role, "role", api.RoleViewer, "viewer, which may only read, or operator")
+	cmd.Flags().StringVar(&request.Role, "role", api.RoleViewer, "viewer, which may only read; poster, which may only post instruments' readings; or operator")
 	cmd.Flags().BoolVar(&request.Duty, "duty", false, "put its queries first under overload")
 	cmd.Flags().StringVar(&request.District, "district", "", "let it change things only in the district with this `name`")
 	expires := cmd.Flags().String("expires", "", "end it after this long, such as 90d, or at this `time`, such as 2027-04-01 (default never)")
-	completeFlag(cmd, "role", api.RoleViewer, api.RoleOperator)
+	completeFlag(cmd, "role", api.RoleViewer, api.RoleOperator, api.RolePoster)
 	note := noteFlags(cmd)
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, args []string, c *client.Client) error {
 		request.Name, request.Note = args[0], *note

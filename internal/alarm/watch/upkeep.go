@@ -22,7 +22,7 @@ func (w *Watcher) WatchOpen(s int) {
 		if w.process.Ready() { // until then, it may have closed in a record that is still unread
 			due = block.HandOver(e, now)
 		}
-		if due == nil && (e.Kind == api.Danger || e.Kind == api.Silence) && w.clock.Fault() == "" {
+		if due == nil && (e.Kind == api.Danger || e.Kind == api.Silence || e.Kind == api.InstrumentLimit) && w.clock.Fault() == "" {
 			if reminder := e.Reminder(now, alarm.LastReminder(now, w.remindsSince(), inForce.Remind)); reminder != nil {
 				due = append(due, reminder)
 			}

@@ -28,7 +28,7 @@ const (
 	calming class = iota
 	// equipment is an ask about a node, a process or a cheat.
 	equipment
-	// water is an ask about a warning, or about sensors that may have drowned.
+	// water is an ask about a warning or an instrument's limit, or about sensors that may have drowned.
 	water
 	action
 )
@@ -46,7 +46,7 @@ func urgencyOf(c *change, a *api.Alarm) urgency {
 		u.class = calming
 	case a.Level == api.LevelAction:
 		u.class = action
-	case a.Kind == api.Danger || a.Kind == api.Silence:
+	case a.Kind == api.Danger || a.Kind == api.Silence || a.Kind == api.InstrumentLimit:
 		u.class = water
 	default:
 		u.class = equipment

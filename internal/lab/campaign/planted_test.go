@@ -118,7 +118,7 @@ var plants = []plant{
 		{"platform/disk/pebbledisk/numbering.go", "case !began:", "case len(numbers) > 0:\nreturn numbers[len(numbers)-1], nil\ncase !began:"},
 	}},
 	{"recovery/ledger-not-replayed", "promise 4", []edit{{"shard/control/checkpoint.go", "for b := range sub.data.Since(cursors[i])", "_ = i\nfor b := range sub.data.Since(sub.data.Vector())"}}},
-	{"recovery/records-not-replayed", "are kept", []edit{{"shard/control/checkpoint.go", "sub.office.Since(rd.history.PassOver(sub.view))", "sub.office.Since(sub.office.Vector())"}}},
+	{"recovery/records-not-replayed", "are kept", []edit{{"shard/control/checkpoint.go", "sub.office.Since(rd.posts.PassOver(sub.view, rd.history.PassOver(sub.view)))", "sub.office.Since(sub.office.Vector())"}}},
 }
 
 var poorSiteUnnoticed = []edit{

@@ -48,6 +48,8 @@
 //     read; how many of those there are in 256 intervals.
 //   - Ve/, Vb/, Vd/ (a kept answer's id; the same; a prefix of ids): control only: its signed head; its entries; a
 //     digest by which processes compare theirs.
+//   - m/r, m/n, m/c (after the subregion: an instrument and a block of six hours; an instrument; a chain): control only:
+//     instruments' readings; the newest of each; how far the office log has been read into those.
 //   - Arrived/ (nothing; a subregion and a time): control only: since when it has the rest; the late readings that
 //     had come by then, kept for 7 days so that streams resume.
 //   - Attended/ (the start of a spell): control only: the end of that spell, in which the process was at work.

@@ -151,6 +151,16 @@ func (s *Source) Matched() bool {
 // has not been asked for it in vain.
 func (s *Source) Credible() bool { return !s.Matched() && !s.refuted }
 
+// CredibleButBulk is Credible, whatever the peer claims of instruments' readings.
+func (s *Source) CredibleButBulk() bool {
+	return s.Credible() && (s.claim.listing || slices.ContainsFunc(s.claim.unmatched(s.settled), s.pressing))
+}
+
+// pressing reports whether a tip has yet to be fetched, and is not of instruments' readings.
+func (s *Source) pressing(h signedlog.Head) bool {
+	return !s.Archive.Log.Bulk(h.Incarnation) && !s.settled(h)
+}
+
 // Pardon takes back a refutation that was not the peer's own word, and reports whether there was one.
 func (s *Source) Pardon() (refuted bool) {
 	refuted, s.refuted = s.refuted, false
@@ -173,6 +183,10 @@ func (s *Source) choose() (_ signedlog.Head, found bool) {
 	unmatched := s.claim.unmatched(s.settled)
 	if len(unmatched) == 0 {
 		return signedlog.Head{}, false
+	}
+	// Instruments' history waits for all else, unless that has been asked for in vain.
+	if s.Archive.Log.Office && !s.refuted && slices.ContainsFunc(unmatched, s.pressing) {
+		unmatched = slices.DeleteFunc(slices.Clone(unmatched), func(h signedlog.Head) bool { return !s.pressing(h) })
 	}
 	if unmatched.Contains(s.pushed) && !s.settled(s.pushed) {
 		return s.pushed, true // fresh batches wait for it

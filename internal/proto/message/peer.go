@@ -127,6 +127,8 @@ func (m *Message) Class() (_ Class, subregion int) {
 	switch {
 	case m.Probe != nil, m.Status != nil, m.Call:
 		return Life, 0
+	case m.Push != nil && m.Push.Log.Bulk(m.Push.Head.Incarnation):
+		return Backlog, m.Push.Log.Subregion
 	case m.Push != nil:
 		return of(m.Push.Log, Fresh)
 	case m.Stored != nil && !m.Stored.Log.Office:

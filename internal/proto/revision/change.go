@@ -46,6 +46,9 @@ type Change struct {
 	// IgnoredWebhook is a sealed address that a machine has had without giving an order.
 	IgnoredWebhook []byte `cbor:"22,keyasint,omitempty"`
 
+	// Instruments is an edit to those that are declared: see InstrumentEdits.
+	Instruments []byte `cbor:"24,keyasint,omitempty"`
+
 	// Undated says that no checked clock gave the date of a change that ends tokens. A Dating then does.
 	Undated bool    `cbor:"30,keyasint,omitempty"`
 	Dating  *Dating `cbor:"31,keyasint,omitempty"`
@@ -114,11 +117,13 @@ type Token struct {
 	District roster.DistrictID `cbor:",omitzero"`
 	// Expires is when it stops being taken, or 0 for never.
 	Expires api.Time `cbor:",omitempty"`
+	// Poster can post instruments' readings, and do nothing else.
+	Poster bool `cbor:",omitempty"`
 }
 
 // NewToken returns the change that adds a token.
 func NewToken(t Token) Change {
-	if t.District.None() && t.Expires == 0 {
+	if t.District.None() && t.Expires == 0 && !t.Poster {
 		return Change{AddToken: &t}
 	}
 	return Change{AddLimitedToken: &t}

@@ -28,6 +28,8 @@ type Horizon struct {
 	Ahead roster.Period `cbor:",omitzero"`
 	// Era is the one in which it was signed. Earlier releases left it out.
 	Era int `cbor:",omitzero"`
+	// Packs has the batches that stand for the posts below Floor. A copy that lacks one of them may lack those posts.
+	Packs Vector `cbor:",omitempty"`
 }
 
 // ErrOtherEra means that a horizon was signed on the other side of a restore.
@@ -57,12 +59,18 @@ func (h Horizon) Covers(o Horizon) bool { return h.Time >= o.Time && h.Floor.Cov
 // Merge returns the least horizon that covers both.
 func (h Horizon) Merge(o Horizon) Horizon {
 	h.Time, h.Sealed, h.Ahead = max(h.Time, o.Time), max(h.Sealed, o.Sealed), max(h.Ahead, o.Ahead)
-	for _, head := range o.Floor {
-		if head.Seq > h.Floor.Of(head.Incarnation).Seq {
-			h.Floor = h.Floor.With(head)
+	h.Floor, h.Packs = h.Floor.raisedTo(o.Floor), h.Packs.raisedTo(o.Packs)
+	return h
+}
+
+// raisedTo returns v with each chain at least as high as it is in o.
+func (v Vector) raisedTo(o Vector) Vector {
+	for _, head := range o {
+		if head.Seq > v.Of(head.Incarnation).Seq {
+			v = v.With(head)
 		}
 	}
-	return h
+	return v
 }
 
 // Horizon returns how far this copy has expired, and the signed grant for its Time.
@@ -123,7 +131,7 @@ func (a *Archive) Grant(time roster.Time, moved Vector, turn int) (all []Horizon
 	}
 	for more := true; more; more = len(floors) > 0 {
 		count := min(len(floors), maxChains)
-		all = append(all, Horizon{Log: a.Log, Time: max(time, a.horizon.Time), Floor: Ordered(floors[:count]), Sealed: a.horizon.Sealed, Ahead: a.horizon.Ahead})
+		all = append(all, Horizon{Log: a.Log, Time: max(time, a.horizon.Time), Floor: Ordered(floors[:count]), Sealed: a.horizon.Sealed, Ahead: a.horizon.Ahead, Packs: a.horizon.Packs})
 		floors = floors[count:]
 	}
 	return all

@@ -69,6 +69,9 @@ func (s *Server) bearerOf(state *revision.State, token string) bearer {
 
 func namedBearer(grant revision.Grant) bearer {
 	b := bearer{role: viewer, duty: grant.Duty, name: grant.Name, district: grant.District, expires: grant.Expires}
+	if grant.Poster {
+		b.role, b.by = poster, new(grant.Bearer)
+	}
 	if !grant.Operator {
 		return b
 	}

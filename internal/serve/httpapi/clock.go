@@ -115,7 +115,7 @@ func (s *Server) checkedByStorage(patience time.Duration) (roster.Time, error) {
 }
 
 // datedRoughly are the changes that go on while storage is out and nothing shows which replica's clock is right.
-var datedRoughly = map[string]bool{"/v1/alarms/{id}/ack": true, "/v1/notes": true, shardPrefix + "note": true}
+var datedRoughly = map[string]bool{"/v1/alarms/{id}/ack": true, "/v1/notes": true, shardPrefix + "note": true, postPath: true, shardPrefix + "post": true}
 
 // checkDate returns the date for a change, and refuses it unless another server, asked now, vouches for that.
 // The clock was read as taken at began, by the monotonic clock.

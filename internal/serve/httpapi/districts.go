@@ -14,6 +14,7 @@ import (
 var placedPaths = []string{
 	"/v1/readings", "/v1/readings/stream", "/v1/overview", "/v1/series", "/v1/peaks", "/v1/latest", "/v1/proof", "/v1/export/readings", "/v1/export/records",
 	"/v1/status", "/v1/alarms", "/v1/maintenance", "/v1/sensors", "/v1/actions", "/v1/report", "/v1/map", consoleStatusPath,
+	instrumentsPath, instrumentReadingsPath, instrumentStreamPath,
 }
 
 // takeDistrict turns a request's district into its subregions, so that nothing later need know of the parameter.

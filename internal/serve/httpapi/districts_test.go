@@ -90,7 +90,23 @@ func deskAttempts(w *world) map[string]struct {
 		return sorts{[]attempt{of(120), of(deadSensor), of(300)}, map[string]attempt{"West": of(119), "Mid": of(deadSensor)}}
 	}
 	const notes, rules, secret = "/v1/notes", "/v1/rules/apply", "/v1/webhook/secret"
+	const declare = "/v1/instruments/apply"
+	gauge := func(name string, subregion int) attempt {
+		return attempt{declare, fmt.Sprintf(`{"instruments": [{"name": %q, "quantity": "level", "unit": "m", "km": %v, "interval": "1m", "from": "2020-01-01T00:00:00Z"}]}`,
+			name, w.plan.KM(subregion, 0))}
+	}
+	for _, a := range []attempt{gauge("west", 0), gauge("mid", 4)} {
+		w.request(http.MethodPost, a.path, operatorToken, a.body)
+	}
 	return map[string]sorts{
+		declare: {
+			[]attempt{gauge("other", 4), gauge("mid", 4), {declare, `{"district": "Mid", "instruments": [], "prune": true}`}},
+			map[string]attempt{"West": gauge("other", 1)},
+		},
+		postPath: {
+			[]attempt{{postPath, `[{"n": "west", "v": 1}, {"n": "mid", "v": 1}]`}},
+			map[string]attempt{"West": {postPath, `[{"n": "west", "v": 1}]`}, "Mid": {postPath, `[{"n": "mid", "v": 1}]`}},
+		},
 		rules: {
 			[]attempt{{rules, `{"district": "Mid", "rules": []}`}, {rules, `{"rules": [{"above": 90, "subregions": "2-3"}]}`}},
 			map[string]attempt{"West": {rules, `{"rules": [{"above": 90}]}`}},
@@ -112,7 +128,7 @@ func deskAttempts(w *world) map[string]struct {
 func (w *world) changeable() (all []string) {
 	for i := range w.controls {
 		all = append(all, fmt.Sprint(w.controls[i].Revisions.State().Digest), fmt.Sprint(w.servers[i].keeper.Digests()))
-		for _, path := range []string{"/v1/actions?only=actions", "/v1/sensors?state=retired", "/v1/rules", "/v1/settings"} {
+		for _, path := range []string{"/v1/actions?only=actions", "/v1/sensors?state=retired", "/v1/rules", "/v1/settings", "/v1/instruments"} {
 			_, body := w.requestAt(i, http.MethodGet, path, operatorToken, "")
 			all = append(all, body)
 		}
@@ -132,7 +148,7 @@ func TestADistrictsTokenChangesNothingElsewhere(t *testing.T) {
 		case r.needs == operator:
 			refused = []attempt{{strings.NewReplacer("{id}", "1", "{name}", "dana").Replace(r.path), "{}"}}
 		case r.needs < desk && r.method == http.MethodGet: // it gives a district's token only what any viewer gets
-		case r.needs < desk || len(refused) == 0 || len(classified[r.path].inside) == 0:
+		case r.needs < desk && r.needs != poster || len(refused) == 0 || len(classified[r.path].inside) == 0:
 			t.Errorf("%s %s is open to a district's token: have it need operator, or call refuseOutside and add it to deskAttempts", r.method, r.path)
 		}
 		for control := range w.web {

@@ -47,6 +47,9 @@ func (s *Server) exportReadings(c *call) error {
 	if err != nil {
 		return err
 	}
+	if c.URL.Query().Get("kind") == api.InstrumentsKind {
+		return s.exportInstruments(c, subregions, window)
+	}
 	q := asked{Query: api.Query{Kind: c.URL.Query().Get("kind"), Subregions: subregions, From: window.From, To: window.To}}
 	if q.resolved, err = s.resolve(q.Query); err != nil {
 		return err

@@ -44,7 +44,7 @@ func (s *Server) exportRecords(c *call) error {
 		}
 	}
 	piece.Issued -= api.Time(behind.Milliseconds())
-	piece.Expired = expiredIn(judged)
+	piece.Expired, piece.Instruments = expiredIn(judged), s.hasInstruments(subregions, window)
 	list, err := s.alarmsIn(c, subregions, window)
 	if err != nil {
 		return err

@@ -96,6 +96,8 @@ type world struct {
 	unaudited atomic.Bool
 	// noRecords loses every batch of an office log on its way to control 0.
 	noRecords atomic.Bool
+	// noPosts loses every batch of instruments' readings on its way to control 1, which leads no storage node.
+	noPosts atomic.Bool
 	// noSegments loses every sealed segment on its way to control 0.
 	noSegments atomic.Bool
 	// strayed has strayingSensor report in subregion 6, and keeps that log's batches from control 3.
@@ -143,6 +145,9 @@ func (p port) Send(to message.Addr, m *message.Message) {
 		return
 	}
 	if p.noRecords.Load() && to == message.ControlAddr(0) && slices.ContainsFunc(m.SignedBatches(), func(b *signedlog.Batch) bool { return b.Log.Office }) {
+		return
+	}
+	if p.noPosts.Load() && to == message.ControlAddr(1) && slices.ContainsFunc(m.SignedBatches(), func(b *signedlog.Batch) bool { return b.Log.Bulk(b.Head.Incarnation) }) {
 		return
 	}
 	if p.noSegments.Load() && to == message.ControlAddr(0) && m.SegmentReply != nil && len(m.SegmentReply.Bytes) > 0 {

@@ -74,6 +74,10 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 		"200 GET /v1/export/readings?kind=pressure&" + twoMinutes.String(), "200 GET /v1/export/records?" + twoMinutes.String(), "400 GET /v1/export/records",
 		`200 POST /v1/notes {"comment":"go","keep":"moisture"}`, "200 GET /v1/kept/" + kept, "200 GET /v1/kept?ids=" + kept + "," + unknownKept, "404 GET /v1/kept/" + unknownKept,
 		"200 GET /v1/overview" + q + "&by=district", "200 GET /v1/latest?kind=pressure&parts=none", "200 GET /v1/status?only=own",
+		`200 POST /v1/instruments/apply {"instruments":[{"name":"river","quantity":"level","unit":"m","km":0.2,"interval":"1m","from":"2020-01-01T00:00:00Z"}]}`,
+		`200 POST /v1/instruments/post [{"n":"river","v":2.5}]`, "200 GET /v1/instruments?quantity=level", "200 GET /v1/instruments/schedules?names=river",
+		"200 GET /v1/instruments/readings?names=river&last=1h", "200 GET /v1/instruments/readings?last=1h&step=10m", "200 GET /v1/instruments/readings?last=1h&format=csv",
+		"400 GET /v1/instruments/stream?last=1000d", "200 GET /v1/export/readings?kind=instruments&" + twoMinutes.String(),
 		"200 GET /v1/map", "200 GET /v1/map?subregions=1-2,5&points=4", "400 GET /v1/map?subregions=99",
 		"200 GET /metrics", "200 GET /healthz", "200 GET /readyz", "200 GET /openapi.yaml",
 	} {
@@ -124,6 +128,7 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 		api.Token{}, api.Tokens{}, api.TokenRequest{}, api.NewToken{}, api.Revised{}, api.Revisions{},
 		api.BriefOverview{}, api.DistrictSummary{}, api.Map{}, api.Location{}, api.Latest{}, api.LatestPart{}, api.LastReading{}, api.Census{}, api.Place{},
 		api.Kept{}, api.KeptList{}, api.EntryCounts{}, api.KeepableAnswer{}, api.Keepable{},
+		api.Instrument{}, api.InstrumentsApplied{}, api.InstrumentStatus{}, api.Posted{}, api.InstrumentAnswer{}, api.InstrumentPart{}, api.InstrumentGap{}, api.InstrumentStep{},
 		api.Control{}, api.Webhook{}, api.WebhookSecret{}, api.Notice{},
 		api.Peak{}, api.Rate{}, api.LocalRate{}, api.Stage{}, api.Stretch{}, api.District{}, api.Rule{}, api.Rules{}, api.DistrictRules{}, api.Series{}, api.Trend{}, api.Step{},
 		api.Peaks{}, api.PeakPlace{}, api.PeakReading{}, api.TimeOver{}, api.Rise{}, api.Hidden{},

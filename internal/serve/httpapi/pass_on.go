@@ -51,6 +51,7 @@ func (c *call) host() string {
 var gatheredPaths = map[string]bool{
 	"/v1/readings": true, "/v1/readings/stream": true, "/v1/overview": true, "/v1/series": true, "/v1/peaks": true, "/v1/latest": true,
 	"/v1/status": true, consoleStatusPath: true, "/v1/alarms": true, "/v1/actions": true, "/v1/maintenance": true, "/v1/sensors": true, surveyPath: true,
+	instrumentsPath: true, instrumentReadingsPath: true, instrumentStreamPath: true,
 }
 
 // isGathered is false for an answer that comes with a ticket, since only a control process signs.
@@ -94,6 +95,9 @@ func (s *Server) subregionsNamedBy(params url.Values) ([]int, error) {
 	if subregion, named := api.SubregionOfAlarm(params.Get("id")); named && subregion < s.Plan.Subregions() {
 		return []int{subregion}, nil
 	}
+	if params.Has("names") {
+		return s.subregionsOfNames(params.Get("names"))
+	}
 	for _, name := range []string{"subregions", "district", "subregion"} {
 		if params.Has(name) {
 			return s.parseSubregions(params.Get(name))
@@ -117,6 +121,10 @@ func (s *Server) shardFor(c *call, body []byte) int {
 	case path == "/v1/kept/{id}":
 		if found := s.findKept(c, []string{c.PathValue("id")}); len(found) > 0 {
 			return found[c.PathValue("id")].shard
+		}
+	case path == postPath:
+		if shard, found := s.shardOfPost(body); found {
+			return shard
 		}
 	case path == "/v1/notes" && json.Unmarshal(body, &placed) == nil && placed.Subregions != "":
 		params = url.Values{"subregions": {placed.Subregions}}

@@ -41,6 +41,9 @@ func questions() map[string]question {
 		shardEvidence.name:     shardEvidence.answer,
 		shardJudged.name:       shardJudged.answer,
 		shardProof.name:        shardProof.answer,
+
+		shardInstrumentParts.name:  shardInstrumentParts.answer,
+		shardInstrumentStates.name: shardInstrumentStates.answer,
 	}
 }
 

@@ -24,13 +24,17 @@ type role int
 
 const (
 	anyone role = iota
+	// poster can only post instruments' readings. A route that lets it change anything must refuse a viewer itself.
+	poster
 	viewer
 	// desk is an operator's token that is limited to a district. A route that takes it must call refuseOutside.
 	desk
 	operator
 )
 
-func (r role) String() string { return [...]string{"anyone", "viewer", "operator", "operator"}[r] }
+func (r role) String() string {
+	return [...]string{"anyone", "poster", "viewer", "operator", "operator"}[r]
+}
 
 // call is one request being served.
 type call struct {
@@ -109,6 +113,12 @@ var routes = []route{
 	{"POST", "/v1/alarms/{id}/clear", desk, true, actOnAlarm(api.VerbClear)},
 	{"GET", "/v1/rules", viewer, true, (*Server).rules},
 	{"POST", "/v1/rules/apply", desk, true, (*Server).applyRules},
+	{"GET", instrumentsPath, viewer, true, (*Server).instrumentList},
+	{"GET", instrumentReadingsPath, viewer, true, (*Server).instrumentReadings},
+	{"GET", instrumentStreamPath, viewer, true, (*Server).instrumentStream},
+	{"GET", "/v1/instruments/schedules", poster, true, (*Server).instrumentSchedules},
+	{"POST", "/v1/instruments/apply", desk, true, (*Server).applyInstruments},
+	{"POST", postPath, poster, true, (*Server).post},
 	{"GET", "/v1/map", viewer, false, (*Server).drawing},
 	{"GET", "/v1/servers", viewer, false, (*Server).servers},
 	{"GET", "/v1/settings", viewer, false, (*Server).settings},
@@ -140,7 +150,7 @@ var routes = []route{
 // privateRoutes are for other control processes, the console and Levee's developers.
 var privateRoutes = []route{
 	shardMissed.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
-	shardNote.route(), shardAttended.route(), shardRecalled.route(), shardImport.route(), shardPollStorage.route(),
+	shardNote.route(), shardPost.route(), shardAttended.route(), shardRecalled.route(), shardImport.route(), shardPollStorage.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", keptPath, operator, false, (*Server).exchangeKept},
 	{"POST", storedPath, operator, false, (*Server).sayIfStored},
@@ -243,6 +253,8 @@ func (s *Server) dispatch(r route, c *call) error {
 		return c.unauthorized()
 	case c.role < r.needs && c.role == desk:
 		return problem(http.StatusForbidden, "this needs an operator's token for the whole network, and yours is limited to district %s", c.district.Name)
+	case c.role < r.needs && c.role == poster:
+		return problem(http.StatusForbidden, "a poster's token may only post instruments' readings")
 	case c.role < r.needs:
 		return problem(http.StatusForbidden, "this needs the operator token; the viewer token may only read")
 	case strings.HasPrefix(r.path, shardPrefix) && r.needs > anyone && !s.isPeer(c):

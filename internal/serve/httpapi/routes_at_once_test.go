@@ -17,12 +17,13 @@ func TestAReplicaAnswersEveryReadingRouteAtOnceWhileItRuns(t *testing.T) {
 	readings := "kind=pressure&" + window
 	parameters := map[string]string{
 		"/v1/readings": readings, "/v1/overview": readings, "/v1/series": readings, "/v1/peaks": readings, "/v1/proof": readings, "/v1/latest": "kind=pressure",
-		"/v1/export/readings": readings, "/v1/export/records": window, "/v1/report": window,
+		"/v1/export/readings": readings, "/v1/export/records": window, "/v1/report": window, instrumentReadingsPath: window, "/v1/instruments/schedules": "names=west",
 	}
+	w.declareGauges()
 	var asking sync.WaitGroup
 	for _, r := range routes {
 		// A stream has no end, and the others need something to have been kept or proven, or a store on a disk.
-		if r.method != http.MethodGet || strings.HasPrefix(r.path, "/v1/kept") || r.path == "/v1/readings/stream" || r.path == "/v1/evidence" || r.path == "/v1/backup" {
+		if r.method != http.MethodGet || strings.HasPrefix(r.path, "/v1/kept") || strings.HasSuffix(r.path, "/stream") || r.path == "/v1/evidence" || r.path == "/v1/backup" {
 			continue
 		}
 		for _, control := range []int{0, 2, 2} {

@@ -15,6 +15,7 @@ import (
 
 	"example.com/levee/internal/alarm/webhook"
 	"example.com/levee/internal/gateway/join"
+	"example.com/levee/internal/ledger/instrument"
 	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/revision"
@@ -148,6 +149,8 @@ type Server struct {
 	close   context.CancelFunc
 	// granting is held while a token is added.
 	granting sync.Mutex
+	// shelf has the instruments in force.
+	shelf instrument.Shelf
 	// saving is full while a goroutine saves the revisions, so that a disk which hangs keeps only one.
 	saving chan struct{}
 	// backingUp is held while a copy of the store exists.

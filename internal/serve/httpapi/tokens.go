@@ -25,6 +25,8 @@ func (s *Server) describeToken(g revision.Grant) api.Token {
 	}
 	if g.Operator {
 		t.Role = api.RoleOperator
+	} else if g.Poster {
+		t.Role = api.RolePoster
 	}
 	return t
 }
@@ -59,10 +61,10 @@ func checkTokenName(name string) error {
 
 // newToken returns the token that a request describes, and its secret unless the caller has made that.
 func newToken(r *api.TokenRequest) (t revision.Token, secret string, err error) {
-	if r.Role != api.RoleViewer && r.Role != api.RoleOperator {
-		return t, "", problem(http.StatusBadRequest, "role %.20q: use viewer or operator", r.Role)
+	if r.Role != api.RoleViewer && r.Role != api.RoleOperator && r.Role != api.RolePoster {
+		return t, "", problem(http.StatusBadRequest, "role %.20q: use viewer, operator or poster", r.Role)
 	}
-	t = revision.Token{Name: r.Name, Operator: r.Role == api.RoleOperator, Duty: r.Duty}
+	t = revision.Token{Name: r.Name, Operator: r.Role == api.RoleOperator, Poster: r.Role == api.RolePoster, Duty: r.Duty}
 	if r.SHA256 == "" {
 		secret = rand.Text()
 		t.Hash = revision.HashOf(secret)

@@ -50,7 +50,7 @@ func TestTokensAreAddedOnceListedAndRefusedWithACause(t *testing.T) {
 		{add, dana, 200, "dana"},
 		{add, strings.Replace(dana, "dana", "ana", 1), 409, `already a token \"dana\"`},
 		{add, `{"name": "dana", "role": "viewer"}`, 409, `already a token \"dana\"`},
-		{add, `{"name": "ana", "role": "root"}`, 400, "viewer or operator"},
+		{add, `{"name": "ana", "role": "root"}`, 400, "viewer, operator or poster"},
 		{add, strings.Replace(dana, hash, hash+"z", 1), 400, "64 hexadecimal digits"},
 		{add, strings.Replace(dana, hash, "ab", 1), 400, "64 hexadecimal digits"},
 		{add, `{"name": "ana", "role": "viewer", ` + long, 400, "too long"},

@@ -21,6 +21,7 @@ import (
 	"example.com/levee/internal/shard/local"
 	"example.com/levee/internal/shard/office"
 	"example.com/levee/internal/shard/paths"
+	"example.com/levee/internal/shard/posts"
 	"example.com/levee/internal/shard/prove"
 	"example.com/levee/internal/shard/view"
 )
@@ -39,6 +40,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	n.auditor = audit.New(env, random, n.office, host{n})
 	n.watcher = watch.New(env.Watched(n.office), rules, host{n})
 	n.history = history.New(env, random, n.office, n.auditor, n.watcher, host{n})
+	n.posts = posts.New(env, n.office, host{n})
 	n.prover = prove.New(env, &n.mu, n.revoker, n.history, n.auditor)
 	n.savings = local.NewSavings(env, func(s int) *catchup.Ration { return n.layout.subregion(s).holders[0].data.Ration })
 	n.startup = startup{plan: plan, log: n.Log, clock: &n.clock, layout: &n.layout, probes: &n.probes, assessor: &n.assessor, sharer: &n.sharer, gossip: n.gossip, reopening: &n.reopening}
@@ -69,7 +71,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		assessor: &n.assessor, history: n.history, pinner: &n.pinner}
 	n.alarms = alarm.NewIndex()
 	n.reader = reader{plan: plan, startup: &n.startup, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
-		office: n.office, auditor: n.auditor, history: n.history, revoker: n.revoker, precaution: &n.precaution, duty: &n.duty, worked: n.Worked}
+		office: n.office, auditor: n.auditor, history: n.history, revoker: n.revoker, precaution: &n.precaution, duty: &n.duty, posts: n.posts, worked: n.Worked}
 	n.precaution = precaution{plan: plan, clock: &n.clock, layout: &n.layout, peers: &n.peers, office: n.office, settle: n.assessor.settle}
 	n.carried = carried.New(env, n.office, func(taken roster.Time) { n.clock.HearCarried(taken) })
 

@@ -47,7 +47,7 @@ func (rd *reader) replay() error {
 		cursors = append(cursors, make([]signedlog.Vector, len(rd.layout.subregions)-len(cursors))...)
 	}
 	for _, sub := range rd.layout.subregions {
-		for b := range sub.office.Since(rd.history.PassOver(sub.view)) {
+		for b := range sub.office.Since(rd.posts.PassOver(sub.view, rd.history.PassOver(sub.view))) {
 			rd.readRecords(sub, b)
 		}
 	}

@@ -78,10 +78,10 @@ func (h *holder) noteReply(now steady.Time, round fresh.Round) {
 	h.reading.Replied(now, round, position{h.data.Claimed(), h.office.Claimed(), h.data.Listing() || h.office.Listing()})
 }
 
-// holds reports whether the ledger has read up to a position.
+// holds reports whether the ledger has read up to a position. It has no use for instruments' readings.
 func (h *holder) holds(p position) bool {
 	lacks := func(log *signedlog.Archive, tips signedlog.Vector) bool {
-		return slices.ContainsFunc(tips, func(tip signedlog.Head) bool { return !log.Has(tip) })
+		return slices.ContainsFunc(tips, func(tip signedlog.Head) bool { return !log.Has(tip) && !log.Log.Bulk(tip.Incarnation) })
 	}
 	return !p.partial && !lacks(h.sub.data, p.data) && !lacks(h.sub.office, p.office)
 }

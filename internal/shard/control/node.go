@@ -35,6 +35,7 @@ import (
 	"example.com/levee/internal/shard/history"
 	"example.com/levee/internal/shard/local"
 	"example.com/levee/internal/shard/office"
+	"example.com/levee/internal/shard/posts"
 	"example.com/levee/internal/shard/prove"
 	"example.com/levee/internal/shard/standby"
 )
@@ -144,6 +145,9 @@ type Node struct {
 
 	// Old readings.
 	history *history.History
+
+	// Instruments' readings.
+	posts *posts.Desk
 
 	// Changes to the network.
 	gossip    *catchup.Gossip

@@ -15,6 +15,7 @@ import (
 	"example.com/levee/internal/shard/detect"
 	"example.com/levee/internal/shard/history"
 	"example.com/levee/internal/shard/office"
+	"example.com/levee/internal/shard/posts"
 )
 
 // reader takes the batches of the logs into the ledger, and saves how far it has got.
@@ -32,6 +33,7 @@ type reader struct {
 	revoker    *office.Revoker
 	precaution *precaution
 	duty       *duty
+	posts      *posts.Desk
 	worked     func(budget.Work, *signedlog.Batch)
 }
 
@@ -71,7 +73,7 @@ func (rd *reader) enterAgain(sub *subregion, b *signedlog.Batch) {
 
 // readProofsAgain marks those of them that were withheld.
 func (rd *reader) readProofsAgain(sub *subregion) {
-	for b := range sub.office.Since(nil) {
+	for b := range sub.office.Since(rd.posts.PassOver(sub.view, nil)) {
 		for _, r := range office.RecordsOf(b) {
 			if r.Proof != nil {
 				rd.auditor.Withhold(sub.view, r.Proof, b.Head)
@@ -117,6 +119,10 @@ func (rd *reader) recordHeardSpares() {
 
 // readRecords applies an office batch, whichever replica wrote it.
 func (rd *reader) readRecords(sub *subregion, b *signedlog.Batch) {
+	if b.Log.Bulk(b.Head.Incarnation) {
+		rd.posts.Apply(sub.view, b)
+		return
+	}
 	records := office.RecordsOf(b)
 	rd.history.NoteBatch(sub.view, b.Head, records)
 	for _, r := range records {

@@ -267,6 +267,7 @@ func (n *Node) tendSubregion(sub *subregion) {
 		return
 	}
 	n.office.RecordPlaces(sub.view, n.agreed())
+	n.posts.Tend(sub.view)
 	n.watcher.WatchDates(sub.index)
 	n.watcher.WatchOpen(sub.index)
 	if begun {

@@ -185,7 +185,7 @@ func (su *startup) witnessComing() bool {
 // label that could say so. Only the control center writes them, so no node can feed it those for ever.
 // The wait for the nodes to call does not count, since nothing can be fetched until then.
 func (su *startup) recordsComing() bool {
-	claimsMore := func(h *holder) bool { return h.office.Credible() }
+	claimsMore := func(h *holder) bool { return h.office.CredibleButBulk() }
 	patience := stallPatience
 	if su.recordsAt != 0 && su.beganEmpty {
 		patience = sharedLinkPatience

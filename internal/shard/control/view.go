@@ -34,7 +34,7 @@ func (h *holder) Node() view.Node                      { return h.node }
 func (h *holder) Claimed() signedlog.Vector            { return h.data.Claimed() }
 func (h *holder) ClaimedRecords() signedlog.Vector     { return h.office.Claimed() }
 func (h *holder) LacksRecords(v signedlog.Vector) bool { return h.office.Lacks(v) }
-func (h *holder) HasMoreRecords() bool                 { return h.office.Credible() }
+func (h *holder) HasMoreRecords() bool                 { return h.office.CredibleButBulk() }
 func (h *holder) HasBeenRead() bool                    { return h.reading.Round() != 0 }
 func (h *holder) Lagging() bool                        { return h.lagging }
 func (h *holder) Stale() bool                          { return h.debt.stale }

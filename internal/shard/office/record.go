@@ -6,6 +6,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/ledger"
+	"example.com/levee/internal/ledger/instrument"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/segment"
 	"example.com/levee/internal/proto/signedlog"
@@ -36,6 +37,8 @@ type Record struct {
 	Segment *catalog.Entry    `cbor:"20,keyasint,omitempty"`
 	// Forgone names segments that an era's backup lacked while it had their originals.
 	Forgone []segment.ID `cbor:"21,keyasint,omitempty"`
+	// Posted has instruments' readings. Such a record has nothing else, and lies in a bulk chain.
+	Posted []instrument.Run `cbor:"30,keyasint,omitempty"`
 }
 
 // Proof is signed evidence against a primary: a statement with the batches

@@ -39,7 +39,7 @@ type Holder interface {
 	ClaimedRecords() signedlog.Vector
 	// LacksRecords reports whether it claims less than a position in the office log.
 	LacksRecords(signedlog.Vector) bool
-	// HasMoreRecords reports whether it is believed to have records that the process has not read.
+	// HasMoreRecords reports whether it is believed to have records that the process has not read, other than instruments' readings.
 	HasMoreRecords() bool
 	// HasBeenRead reports whether the ledger has caught up with any of its replies since the process started.
 	HasBeenRead() bool

@@ -21,6 +21,8 @@ export const kinds = {
   clock: ['gaps-explained', '◷ Clock'],
   disk: ['gaps-explained', '▤ Disk'],
   certificate: ['gaps-explained', '▣ Certificate'],
+  'instrument-limit': ['danger', '▲ Instrument limit'],
+  'instrument-silent': ['gaps-explained', '≈ Instrument silent'],
 };
 
 /** The kinds that may stand until someone clears them, and what that does. @type {Record<string, string>} */

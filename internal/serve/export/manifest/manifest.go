@@ -28,8 +28,16 @@ const (
 	kindPiece = 'E'
 )
 
-// Kinds are the kinds of reading that an export has.
+// Kinds are the kinds of sensors' reading, which every export has.
 var Kinds = slices.Sorted(maps.Keys(api.Units))
+
+// KindsOf returns those that an export must cover, given some of its pieces.
+func KindsOf(pieces []api.ExportPiece) []string {
+	if slices.ContainsFunc(pieces, func(p api.ExportPiece) bool { return p.Instruments || p.Kind == api.InstrumentsKind }) {
+		return append(slices.Clip(Kinds), api.InstrumentsKind)
+	}
+	return Kinds
+}
 
 func signedText(p api.ExportPiece) []byte {
 	p.Signature = nil
@@ -106,7 +114,7 @@ func checkCover(head api.ExportPiece, pieces []api.ExportPiece) error {
 	}
 	var lanes []lane
 	reached := map[lane]api.Time{}
-	for _, kind := range Kinds {
+	for _, kind := range KindsOf(append(slices.Clip(pieces), head)) {
 		for _, s := range all {
 			lanes, reached[lane{kind, s}] = append(lanes, lane{kind, s}), head.From
 		}

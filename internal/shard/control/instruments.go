@@ -1,0 +1,40 @@
+package control
+
+import (
+	"slices"
+
+	"example.com/levee/internal/ledger/instrument"
+	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/shard/posts"
+	"example.com/levee/internal/shard/view"
+)
+
+// Post files at most posts.MostInBatch readings of an owned subregion's instruments. It
+// calls confirmed once they are on two disks, and says whether one of those is a storage node's.
+func (n *Node) Post(now roster.Time, subregion int, runs []instrument.Run, confirmed func(stored bool)) {
+	n.lock(now)
+	defer n.mu.Unlock()
+	n.posts.File(n.layout.view.Subregion(subregion), runs, confirmed)
+}
+
+// Posted returns the readings of an owned subregion's instruments. It needs no lock.
+func (n *Node) Posted(subregion int) instrument.Table {
+	return instrument.Table{Disk: n.Disk, Subregion: subregion}
+}
+
+// PostsInDoubt returns those of some owned subregions whose table may lack a post that was confirmed before the look. It must be called before the tables are read.
+func (l *Look) PostsInDoubt(subregions []int) []int {
+	n, doubted := l.node, l.RecordsInDoubt(subregions)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	// This comes second, since a horizon can make a log seem whole. It has then named its packs.
+	return slices.DeleteFunc(slices.Clone(subregions), func(s int) bool {
+		return !slices.Contains(doubted, s) && !posts.LacksPacks(n.layout.view.Subregion(s))
+	})
+}
+
+// For package posts.
+
+func (h host) TakeHorizon(signed codec.Signed)     { h.n.history.TakeHorizon(signed) }
+func (h host) HasRecords(sub *view.Subregion) bool { return h.n.comparer.whole(h.own(sub)) }
