@@ -206,7 +206,7 @@ func TestALongAnswerLeavesOutTheLateReadingsOfARetiredSensor(t *testing.T) {
 	all, count := query.NewRows(l.plan, q, head, 1000)
 
 	l.Enter(lateReadingIn(1))
-	slice, _ := all.Next()
+	slice := all.Next()[0]
 	found, reached := l.AppendRows(nil, slice.Query, 1, 1000)
 	if err := slice.Count(len(slice.Keep(found, reached)), reached); err != nil || count != 1 || len(found) != 2 {
 		t.Errorf("%d rows were counted, and %d are found: %v", count, len(found), err)

@@ -112,6 +112,9 @@ func (x *joining) round() error {
 	if err := x.checkPlan(&x.query, result); err != nil {
 		return err
 	}
+	if x.Due == 0 && x.leastRefused(shares, result) > x.limits.Answer {
+		return TooMany(x.limits.Answer)
+	}
 	x.query.EmptyAnswerIn(x.answer)
 	x.rows.Reset()
 	var unjoined int64
@@ -131,6 +134,16 @@ func (x *joining) round() error {
 		}
 	}
 	return x.Hold(x.answer, x.rows, 0)
+}
+
+// leastRefused returns how many entries the shards have at least that had too many for their shares. In a wide flood that spares asking them again, one by one.
+func (x *joining) leastRefused(shares []query.ShardSplit, result *gateway.Result) (entries int) {
+	for i, share := range shares {
+		if reply := &result.Replies[i]; reply.Outcome == gateway.Refused && reply.Problem.Type == api.TooManyProblem {
+			entries += x.shareOfRoom(share.Subregions)
+		}
+	}
+	return entries
 }
 
 // shape is the same for queries that differ only by when they arrived.

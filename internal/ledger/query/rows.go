@@ -15,6 +15,8 @@ import (
 // or excused then, and stays so. Any other change shows in the count.
 type Rows struct {
 	plan *roster.Plan
+	// each is about the most rows of a piece.
+	each int
 	// left has what is still to be read of each part.
 	left []Slice
 }
@@ -37,10 +39,10 @@ type partRows struct {
 	sent   int
 }
 
-// NewRows takes a query with CountUpTo, and its answer before Conclude. A slice will have about so many rows.
+// NewRows takes a query with CountUpTo, and its answer before Conclude. A piece will have about so many rows.
 // It also returns how many the whole answer has.
 func NewRows(plan *roster.Plan, q Query, head *api.Answer, each int) (_ *Rows, count int) {
-	r, parts := &Rows{plan: plan}, map[int]*partRows{}
+	r, parts := &Rows{plan: plan, each: each}, map[int]*partRows{}
 	from := max(q.From, plan.Start.Add(-time.Millisecond))
 	for _, p := range head.Subregions {
 		part := &partRows{Tally: head.TallyOf(p.Subregion)}
@@ -110,34 +112,73 @@ func covers(runs []slotRun, row api.Reading) bool {
 	return overlaps(runs, row.Sensor, row.Time, row.Time)
 }
 
+// mostIntervals are read without a pause.
+const mostIntervals = 128
+
 // add has a slice read in shorter ones, of about a length of time.
 func (r *Rows) add(s Slice, length time.Duration) {
-	const mostIntervals = 128 // which are read without a pause
 	interval := r.plan.IntervalPeriods()
 	s.periods = interval * roster.Period(max(1, min(mostIntervals, length/r.plan.Period/time.Duration(interval))))
 	r.left = append(r.left, s)
 }
 
-// Next returns the next slice, unless there is none.
-func (r *Rows) Next() (s Slice, more bool) {
-	if len(r.left) == 0 {
-		return s, false
-	}
-	s = r.left[0]
-	first := r.plan.PeriodAt(s.From.Add(time.Millisecond))
-	s.To = min(s.To, r.plan.PeriodStart(first-first%r.plan.IntervalPeriods()+s.periods).Add(-time.Millisecond))
-	if r.left[0].From = s.To; s.To == r.left[0].To {
+// Next returns the slices of the next piece, or none. Small parts of one shard share a piece,
+// since each piece of another shard takes a round trip, and a national flood has thousands of parts.
+func (r *Rows) Next() (piece []Slice) {
+	var rows int
+	var intervals roster.Period
+	for len(r.left) > 0 {
+		s, length := r.left[0], r.plan.IntervalPeriods()
+		first := r.plan.PeriodAt(s.From.Add(time.Millisecond))
+		s.To = min(s.To, r.plan.PeriodStart(first-first%length+s.periods).Add(-time.Millisecond))
+		if rows += s.part.Readings + len(s.part.listed); !s.Empty() {
+			intervals += (r.plan.PeriodAt(s.To)-first)/length + 1
+		}
+		if len(piece) > 0 && (rows > r.each || intervals > mostIntervals || r.plan.ShardOf(s.Subregions[0]) != r.plan.ShardOf(piece[0].Subregions[0])) {
+			break
+		}
+		if piece, r.left[0].From = append(piece, s), s.To; s.To < r.left[0].To {
+			break
+		}
 		r.left = r.left[1:]
 	}
-	return s, true
+	return piece
 }
 
-// Rest returns what is left of a slice that had too many rows to be read beyond a time, as in a flood.
-func (r *Rows) Rest(s Slice, reached roster.Time) *Rows {
-	rest, length := &Rows{plan: r.plan}, reached.Sub(s.From)/4
-	s.From = reached
-	rest.add(s, length)
+// Rest returns what is left of a piece that had too many rows, as in a flood. The first of its slices that are left has been read up to a time.
+func (r *Rows) Rest(left []Slice, reached roster.Time) *Rows {
+	rest, first := &Rows{plan: r.plan, each: r.each}, left[0]
+	if length := reached.Sub(first.From) / 4; reached < first.To {
+		first.From = reached
+		rest.add(first, length)
+	}
+	rest.left = append(rest.left, left[1:]...)
 	return rest
+}
+
+// Piece asks for the rows of some slices. Its query has all their subregions, and Windows has a window for each of those.
+type Piece struct {
+	Query
+	Windows [][2]roster.Time
+}
+
+// PieceOf returns the one for those of some slices that are not Empty.
+func PieceOf(all []Slice) Piece {
+	p := Piece{Query: all[0].Query}
+	p.Subregions = nil
+	for i := range all {
+		if s := &all[i]; !s.Empty() {
+			p.Subregions, p.Windows = append(p.Subregions, s.Subregions[0]), append(p.Windows, [2]roster.Time{s.From, s.To})
+		}
+	}
+	return p
+}
+
+// Slice returns the query for its i-th.
+func (p *Piece) Slice(i int) Query {
+	q := p.Query
+	q.Subregions, q.From, q.To = p.Subregions[i:i+1], p.Windows[i][0], p.Windows[i][1]
+	return q
 }
 
 // Empty reports whether the slice need not be read. Its shard may be one that did not answer.

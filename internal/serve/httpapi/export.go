@@ -99,7 +99,7 @@ func tooSoon(format string, args ...any) error {
 func (s *Server) tablesOf(c *call, head *api.Answer, rows *query.Rows, count int) ([]tables.File, error) {
 	s.sending.Add(1)
 	defer s.sending.Add(-1)
-	helpers, err := s.beginPieces(c, footprint(head)+int64(count)*exportedBytes)
+	helpers, err := s.beginPieces(c, footprint(head)+int64(count)*exportedBytes, nil)
 	if err != nil {
 		return nil, err
 	}

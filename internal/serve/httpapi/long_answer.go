@@ -36,15 +36,19 @@ type piece struct {
 }
 
 // beginPieces returns how many helpers a call may have once it is counted in s.sending. It charges
-// the client for their pieces, and a head of so many bytes. More helpers than its share of the cores would only fill the memory.
+// the client for their pieces, and a head of so many bytes. The pieces are read from some subregions, or from none. More helpers than its share of the cores would only fill the memory.
 //
 // The rest may take hours, so it is not done ahead of anybody's live queries, even for a client on duty. But it has begun, so no piece is refused for their sake.
 // Its reader may pause, as one does that loads a database. The gate takes the memory back if others need it.
-func (s *Server) beginPieces(c *call, head int64) (helpers int, err error) {
+func (s *Server) beginPieces(c *call, head int64, subregions []int) (helpers int, err error) {
 	c.client.Duty, c.client.Essential, c.readerGrace = false, true, longReaderGrace
 	// The helpers do the rest. If the gate still expected work on duty of this call, it would keep half the cores from them.
 	_ = c.permit.Expect(0) // it has been admitted already
-	helpers = max(1, s.helpers()/int(s.sending.Load()))
+	helpers = s.helpers()
+	if len(subregions) > 0 && !s.ownsAll(subregions) { // a helper needs no core while it waits for another shard
+		helpers = mostHelpers
+	}
+	helpers = max(1, helpers/int(s.sending.Load()))
 	return helpers, c.permit.HoldAnswer(head + int64(ahead*helpers+1)*pieceText)
 }
 
@@ -61,7 +65,7 @@ func (s *Server) longAnswer(c *call, q asked, format string, checkWindow func() 
 	rows, count := query.NewRows(s.Plan, counting, head, s.pieceRows)
 	s.sending.Add(1)
 	defer s.sending.Add(-1)
-	helpers, err := s.beginPieces(c, footprint(head))
+	helpers, err := s.beginPieces(c, footprint(head), counting.Subregions)
 	if err := cmp.Or(err, checkWindow()); err != nil {
 		return err
 	}
@@ -85,7 +89,7 @@ func (s *Server) longAnswer(c *call, q asked, format string, checkWindow func() 
 func (s *Server) writeOnCores(c *call, status int, format string, a *api.Answer) error {
 	s.sending.Add(1)
 	defer s.sending.Add(-1)
-	helpers, err := s.beginPieces(c, footprint(a))
+	helpers, err := s.beginPieces(c, footprint(a), nil)
 	if err != nil {
 		return err
 	}
@@ -138,85 +142,110 @@ func writeTo(out *export.Long) func(piece) error {
 	}
 }
 
-// sliceRead is what has been made of a slice's rows up to a time.
-type sliceRead[T any] struct {
-	query.Slice
+// pieceRead is what has been made of a piece's rows.
+type pieceRead[T any] struct {
+	slices []query.Slice
+	// read has an entry for each of the first slices. The last of those may not have been read to its end.
+	read []sliceRead
+	made T
+}
+
+// sliceRead counts a slice's rows up to a time.
+type sliceRead struct {
 	reached roster.Time
 	rows    int
-	made    T
 }
 
 // eachRows reads the rows on several cores. convert is called on those, and must not keep its rows. use gets the results in order.
 func eachRows[T any](s *Server, c *call, helpers int, rows *query.Rows, convert func([]api.Reading) (T, error), use func(T) error) error {
-	return inOrder(s, c, helpers, func() job[sliceRead[T]] {
-		slice, more := rows.Next()
-		if !more {
+	return inOrder(s, c, helpers, func() job[pieceRead[T]] {
+		slices := rows.Next()
+		if slices == nil {
 			return nil
 		}
-		return func(helper *call) (sliceRead[T], error) { return readSlice(s, helper, slice, convert) }
-	}, func(r sliceRead[T]) error {
-		if err := r.Count(r.rows, r.reached); err != nil {
-			return err
+		return func(helper *call) (pieceRead[T], error) { return readPiece(s, helper, slices, convert) }
+	}, func(r pieceRead[T]) error {
+		for i, read := range r.read {
+			if err := r.slices[i].Count(read.rows, read.reached); err != nil {
+				return err
+			}
 		}
 		if err := s.checkAgain(c); err != nil {
 			return err
 		}
-		if err := use(r.made); err != nil || r.reached == r.To {
+		left, reached := r.slices[len(r.read)-1:], r.read[len(r.read)-1].reached
+		if err := use(r.made); err != nil || len(left) == 1 && reached == left[0].To {
 			return err
 		}
-		return eachRows(s, c, helpers, rows.Rest(r.Slice, r.reached), convert, use)
+		return eachRows(s, c, helpers, rows.Rest(left, reached), convert, use)
 	})
 }
 
-func readSlice[T any](s *Server, c *call, slice query.Slice, convert func([]api.Reading) (T, error)) (r sliceRead[T], err error) {
-	found := slice.EmptyAnswerIn(pieceAnswers.Get().(*api.Answer))
+func readPiece[T any](s *Server, c *call, slices []query.Slice, convert func([]api.Reading) (T, error)) (r pieceRead[T], err error) {
+	found, kept := pieceAnswers.Get().(*api.Answer), pieceAnswers.Get().(*api.Answer)
 	defer pieceAnswers.Put(found)
-	switch {
-	case slice.Empty():
-		found.Watermark = found.To
-	case s.ownsAll(slice.Subregions):
-		err = s.ownRows(c, slice.Query, found)
+	defer pieceAnswers.Put(kept)
+	r.slices, kept.Readings = slices, kept.Readings[:0]
+	add := func(rows []api.Reading, reached roster.Time) {
+		rows = slices[len(r.read)].Keep(rows, reached)
+		kept.Readings, r.read = append(kept.Readings, rows...), append(r.read, sliceRead{reached, len(rows)})
+	}
+	addEmpty := func() {
+		for len(r.read) < len(slices) && slices[len(r.read)].Empty() {
+			add(nil, slices[len(r.read)].To)
+		}
+	}
+	addFound := func(rows []api.Reading, reached roster.Time) {
+		if add(rows, reached); reached == slices[len(r.read)-1].To {
+			addEmpty()
+		}
+	}
+	addEmpty()
+	switch wanted := query.PieceOf(slices); {
+	case len(wanted.Subregions) == 0:
+	case s.ownsAll(wanted.Subregions):
+		err = s.ownRows(c, &wanted, found, addFound)
 	default:
 		j := s.joiner(c, 0)
 		j.Patience = writePatience
-		err = j.Rows(slice.Query, found)
+		err = j.Rows(&wanted, found, addFound)
 	}
 	if err == nil {
 		err = c.permit.Work(c.Context())
 	}
-	if err != nil {
-		return r, err
+	if err == nil {
+		r.made, err = convert(kept.Readings)
 	}
-	r = sliceRead[T]{Slice: slice, reached: query.Instant(found.Watermark)}
-	rows := slice.Keep(found.Readings, r.reached)
-	r.made, err = convert(rows)
-	r.rows = len(rows)
 	return r, err
 }
 
 // pieceAnswers are kept apart from the others, whose clients would be charged for their room.
 var pieceAnswers = sync.Pool{New: func() any { return new(api.Answer) }}
 
-// answerRows is the question for the first rows of one subregion.
-func answerRows(s *Server, c *call, body []byte) ([]byte, error) {
-	var q query.Query
-	if err := codec.DecodeOwn(body, &q); err != nil {
+// answerRows is the question for the first rows of a piece.
+func answerRows(s *Server, c *call, body []byte) (reply []byte, _ error) {
+	var wanted query.Piece
+	if err := codec.DecodeOwn(body, &wanted); err != nil {
 		return nil, badRequest(err)
 	}
-	a := pieceAnswers.Get().(*api.Answer)
-	defer pieceAnswers.Put(a)
-	if err := s.ownRows(c, q, a); err != nil {
-		return nil, err
-	}
-	return join.AppendPacked(nil, a, nil), nil
+	room := pieceAnswers.Get().(*api.Answer)
+	defer pieceAnswers.Put(room)
+	err := s.ownRows(c, &wanted, room, func(rows []api.Reading, reached roster.Time) { reply = join.AppendSlice(reply, rows, reached) })
+	return reply, err
 }
 
-// ownRows is join.Joiner.Rows for one of this shard's subregions. It vouches for nothing, so it needs no probe.
-func (s *Server) ownRows(c *call, q query.Query, a *api.Answer) error {
-	if err := cmp.Or(s.checkShare(&q, false), c.permit.Work(c.Context())); err != nil {
+// ownRows is join.Joiner.Rows for this shard's subregions. It vouches for nothing, so it needs no probe.
+func (s *Server) ownRows(c *call, wanted *query.Piece, room *api.Answer, use func(rows []api.Reading, reached roster.Time)) error {
+	if err := cmp.Or(s.checkShare(&wanted.Query, false), c.permit.Work(c.Context())); err != nil {
 		return err
 	}
-	rows, reached := s.Node.AppendRows(q.EmptyAnswerIn(a).Readings, q, 2*s.pieceRows)
-	a.Label, a.Readings, a.Watermark = api.Unavailable, rows, reached.Stamp()
+	for i, left := 0, 2*s.pieceRows; i < len(wanted.Windows) && left > 0; i++ {
+		q := wanted.Slice(i)
+		rows, reached := s.Node.AppendRows(room.Readings[:0], q, left)
+		room.Readings, left = rows, left-len(rows)
+		if use(rows, reached); reached < q.To {
+			break
+		}
+	}
 	return nil
 }

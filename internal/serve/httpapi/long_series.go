@@ -24,7 +24,7 @@ func (s *Server) longSeries(c *call, q query.Series, format string, checkWindow 
 	}
 	s.sending.Add(1)
 	defer s.sending.Add(-1)
-	helpers, err := s.beginPieces(c, 0)
+	helpers, err := s.beginPieces(c, 0, nil)
 	if err := cmp.Or(err, checkWindow()); err != nil {
 		return err
 	}

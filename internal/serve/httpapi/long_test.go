@@ -41,7 +41,23 @@ var watermarks = regexp.MustCompile(`"watermark":"[^"]*"|\nanswer,[\w-]+,,,,,[^,
 
 func TestALongAnswerIsTheSameAsOneMadeAtOnce(t *testing.T) {
 	t.Parallel()
-	w := inPieces(t)
+	t.Run("in short pieces", func(t *testing.T) { compareLongAnswers(t, inPieces(t)) })
+	t.Run("in pieces of several parts", func(t *testing.T) {
+		w := inPieces(t)
+		for _, s := range w.servers {
+			s.pieceRows = 1000
+		}
+		compareLongAnswers(t, w)
+	})
+	t.Run("in pieces that have more rows than the other shard sends at once", func(t *testing.T) {
+		w := inPieces(t)
+		w.servers[0].pieceRows = 1000
+		compareLongAnswers(t, w)
+	})
+}
+
+func compareLongAnswers(t *testing.T, w *world) {
+	t.Parallel()
 	everything, fewSensors := alarming(0, 7), alarming(0, 7)
 	everything.Above, everything.AllGaps, fewSensors.Sensors = nil, true, api.SensorSet{{41, 47}, {hiddenSensor, hiddenSensor}, {deadSensor, deadSensor}}
 	for _, q := range []api.Query{alarming(0, 7), alarming(5, 6), everything, fewSensors} {
