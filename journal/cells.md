@@ -57,6 +57,6 @@ One commit against its parent, on seeds that had not been seen. All but the firs
 
 ## What was given up
 
-A second flood at the same step waits for the reminder, if an outage or dead sensors have kept its cells from closing. Three lying sensors in one cell can hide that cell's growth. Both are [known issues](../docs/known-issues.md), with tests.
+A second flood at the same step waits for the reminder, if an outage or dead sensors have kept its cells from closing. At first a lasting boil did so too, until [cells closed one by one](calm-cells.md). Three lying sensors in one cell can hide that cell's growth. Both are [known issues](../docs/known-issues.md), with tests.
 
 A control process's memory [still grows with past alarms](bugs/past-alarms-stay-in-memory.md).

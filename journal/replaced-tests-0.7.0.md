@@ -85,6 +85,8 @@ Another model, which wrote none of it, read the changes since `cc330af6`. Where 
 | The checker lets a list of some subregions drop another shard's alarm about a process | Given up with the mirrors, and narrow. The whole list and its own shard's must keep it, which is tested. It does not check that the alarm had closed |
 | The console's test wants "0 of 3" complete with its shard dead, and "Unknown" with every control process dead | As strict, by reading alone. The count is still asserted, and neither state can show `complete`. A gateway with nobody to ask refuses, as the drill `standby-alone` saw |
 
+Four of these have been [mended since](calm-cells.md): the return beside a boil, the border, the restart and the checker's dropped alarm.
+
 **Not read:** the bodies of the deleted tests of hubs, mirrors, stories, ids, `ask_test.go` and `places_test.go`, beyond their names and a few samples; most new tests; the load generator's clients; the smaller changes in `cmd/levee`, `cli` and `ops`.
 No test now holds that a crowd's 1,000 reads leave a shard's link free for those on duty, only that one passes a viewer's. No real processes were run.
 

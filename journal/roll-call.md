@@ -50,6 +50,9 @@ These are the runs of `levee study drowning`, with seeds 101 to 105, which had n
 
 The 137 s misses the target of 120. In a deep flood, an alarm that was false may also have been counted as a prompt one: one came after 36 s. In those floods the relays of some length are spent, and nothing gets past them, so "unheard" is all that is known.
 
+**The slow runs, traced.** On later builds that run takes 127 s. Of 16 more in a deep flood, with seeds 201 to 208, 13 took 48 to 102 s, and three took 202, 267 and 713 s.
+All four have 15% loss and a flood of 80% or more. Before anybody drowned, the radio there had failed, and an open alarm already had nearly every sensor of that subregion as unheard. No word of the drowning could come out, so only the radio limits these.
+
 ## A power cut
 
 With 13 subregions out and nine of them at 90%, a quarter of the alarming readings stayed in. I took that for the radio's limit, and counted it.
@@ -72,6 +75,27 @@ The rest was waste. These are the shares that stayed in, in the simulator:
 
 With those, seeds 1 to 5 leave 11, 10, 12, 10 and 32% in, where they left 27, 25, 24, 23 and 30%. I did not trace the last. On real processes the first left 16%. **So the aim of 1% is missed.**
 Each of the 13 subregions was at its true level, `action`: the nine deep ones within 70 s of their flood, and the four far ones within 130 s of theirs. Those four had 96% of their readings out.
+
+### Where the budget goes
+
+I had taken the 16% for the cost of giving seats only to news. So I counted each frame that the sensors of subregions 2 to 7 sent, as a share of their budget's rate, in the simulator with seed 1:
+
+| Time since the cut | Reports | Digests | Rolls | Beacons and link acks | In all |
+|---|--:|--:|--:|--:|--:|
+| 15 to 45 s | 108% | 14% | 2% | 13% | 138% |
+| 45 to 75 s | 22% | 44% | 3% | 8% | 77% |
+| From then on | 7% | 38% | 4% | 5% | 54% |
+
+The flood needs about half of the budget, as counted above. But in the first period no sensor can tell a wide cut from one dead node, so every reading goes through all its attempts at the backups. The budget is for five minutes, so that is still owed when the flood comes. I did not count it by relay.
+
+| Seeds 1 to 3 | Stayed in, of the readings of minutes 3 to 5 | … of minutes 8 to 10 |
+|---|--:|--:|
+| As it is | 16.5, 15.2, 14.5% | 1.6, 1.1, 1.7% |
+| Seats for all, where the trains have come under 13 subregions | 12.7, 13.5, 16.0%, and more of the far ones | 1.9, 1.5, 1.6% |
+| As it is, but the floods come five minutes later | | 3.0, 1.9, 1.3% |
+
+So seats are not the limit, and that option was not kept. **A cut's first five minutes lose a sixth of a deep flood's readings, and later ones 1 to 3%.** Fewer attempts at the backups should mend the first, but they are what brings readings past one dead node within 5 s, and that trade was not tried.
+In those first minutes some subregions show under three quarters of a minute's readings, which the checker counts as a broken promise. On real processes 17% stayed in, and all 13 subregions were at `action`, the deep ones within 70 s and the far ones within 130 s.
 
 Standbys are the defence against a relay that drops trains. `levee study sight --seed 7 --apart 20 --fault power-loss --attack drop-blind` saw 93 and 82% of readings before, and 92 and 82% after. Its busiest sensor now sends for 0.87% of the time, up from 0.75%.
 With every link up, `storm` has the same first battery, of 494 days.

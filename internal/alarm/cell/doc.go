@@ -10,5 +10,5 @@
 //   - Within one generation a cell's step never falls. A cell that has closed opens in a new one.
 //   - An acknowledgement covers only the generation, the steps and the reminder that were shown.
 //
-// See journal/cells-gate.md and journal/cells.md.
+// See journal/cells-gate.md, journal/cells.md and journal/calm-cells.md.
 package cell

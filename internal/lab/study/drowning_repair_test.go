@@ -1,6 +1,7 @@
 package study
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -51,4 +52,16 @@ func TestAFewThatDrownBehindALossyDetourAlarmWithinTwoMinutes(t *testing.T) {
 	if run := drowning(t, 3, "outage, 30 m"); time.Duration(run.Alarm) > 2*time.Minute || run.Needless {
 		t.Errorf("got %+v", run)
 	}
+}
+
+// In these draws a deep flood and a lossy radio have left the whole subregion unheard, and alarmed, before anybody drowns.
+func TestKnownIssueADrowningAmongSensorsThatAreUnheardAlreadyAsksLate(t *testing.T) {
+	t.Parallel()
+	known.IssueIf(t, slices.ContainsFunc([]uint64{208, 201, 104}, func(seed uint64) bool {
+		runs := NewDrownings(seed, 1, "outage in a flood, 80 m")
+		if err := runs.Run(t.Context(), 1); err != nil {
+			t.Fatal(err)
+		}
+		return runs[0].Needless && time.Duration(runs[0].Alarm) > 2*time.Minute
+	}), "the alarm that stands does not ask again within two minutes of the drowning")
 }
