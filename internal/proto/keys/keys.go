@@ -5,6 +5,7 @@ package keys
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -14,7 +15,12 @@ import (
 // Secret is a symmetric key or a seed.
 type Secret [32]byte
 
-func (s Secret) derive(purpose string, index int) Secret { return NewMAC(s).derive(purpose, index) }
+// derive returns the secret that follows from this one for one purpose and index.
+func (s Secret) derive(purpose string, index int) Secret {
+	var tail [5]byte // a zero ends the purpose
+	binary.BigEndian.PutUint32(tail[1:], uint32(index))
+	return s.authenticate([]byte(purpose), tail[:])
+}
 
 func (s Secret) signer() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(s[:]) }
 
@@ -104,13 +110,11 @@ func (a Authority) Storage(n int) Storage {
 	return Storage{Signer: a.Secret.derive("storage", n).signer(), Receipt: a.receipts(n), cache: a.cache}
 }
 
-func (a Authority) receipts(n int) Secret { return a.cache.derive(a.Secret, "receipts", n) }
+func (a Authority) receipts(n int) Secret { return a.Secret.derive("receipts", n) }
 
-func (a Authority) own(id roster.SensorID) Secret { return a.cache.derive(a.Secret, "sensor", int(id)) }
+func (a Authority) own(id roster.SensorID) Secret { return a.Secret.derive("sensor", int(id)) }
 
-func (c *cache) pair(receipts Secret, id roster.SensorID) Secret {
-	return c.derive(receipts, "pair", int(id))
-}
+func pairOf(receipts Secret, id roster.SensorID) Secret { return receipts.derive("pair", int(id)) }
 
 // Sensor returns a sensor's keys.
 func (a Authority) Sensor(plan *roster.Plan, id roster.SensorID) Sensor {
@@ -119,7 +123,7 @@ func (a Authority) Sensor(plan *roster.Plan, id roster.SensorID) Sensor {
 	}
 	k := Sensor{Own: a.own(id), Receipt: map[int]Secret{}, Stamps: a.stampKeys(id)}
 	for _, n := range acknowledgers(plan, id) {
-		k.Receipt[n] = a.cache.pair(a.receipts(n), id)
+		k.Receipt[n] = pairOf(a.receipts(n), id)
 	}
 	return k
 }
@@ -129,7 +133,7 @@ func (a Authority) Sensor(plan *roster.Plan, id roster.SensorID) Sensor {
 func (a Authority) Sparse(plan *roster.Plan, id roster.SensorID) Sensor {
 	return Sensor{Own: a.own(id), cache: a.cache, derive: func(n int) (key Secret) {
 		if slices.Contains(acknowledgers(plan, id), n) {
-			key = a.cache.pair(a.receipts(n), id)
+			key = pairOf(a.receipts(n), id)
 		}
 		return key
 	}}
@@ -175,5 +179,5 @@ func (s Storage) Ring() *Ring {
 	if s.Pairs != nil {
 		return &Ring{derive: func(id roster.SensorID) Secret { return s.Pairs[id] }, cache: s.cache}
 	}
-	return &Ring{derive: func(id roster.SensorID) Secret { return s.cache.pair(s.Receipt, id) }, cache: s.cache}
+	return &Ring{derive: func(id roster.SensorID) Secret { return pairOf(s.Receipt, id) }, cache: s.cache}
 }

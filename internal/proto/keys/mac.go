@@ -2,10 +2,9 @@ package keys
 
 import (
 	"bytes"
-	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
-	"hash"
 
 	"example.com/levee/internal/proto/roster"
 )
@@ -35,70 +34,61 @@ const (
 
 // MAC makes tags under one key. It is not safe for concurrent use.
 type MAC struct {
+	key Secret
 	// short is the last short message that was tagged, kept with its tag. That is usually a digest, which
-	// is checked once for each of its witnesses. A shared MAC also keeps the last long message, which is a
-	// report.
+	// is checked once for each of its witnesses. shortFor is its purpose, or zero while there is none.
 	short     [16]byte
 	shortSize uint8
-	shared    bool
-	// shortFor and longFor are the purposes of the kept messages, or zero while there is none.
-	shortFor, longFor Purpose
-	shortTag, longTag Tag
-	long              []byte
+	shortFor  Purpose
+	shortTag  Tag
+	// long is nil unless the MAC is shared. It then has the last long message, which is a report.
+	long *tagged
+}
 
-	// hash is nil in a MAC that starts from key each time.
-	hash    hash.Hash
-	key     Secret
-	scratch [sha256.Size]byte
+type tagged struct {
+	purpose Purpose
+	message []byte
+	tag     Tag
 }
 
 // NewMAC prepares a key for tagging.
-func NewMAC(key Secret) *MAC { return &MAC{hash: hmac.New(sha256.New, key[:])} }
+func NewMAC(key Secret) *MAC { return &MAC{key: key} }
 
 // Tag authenticates a message.
 func (m *MAC) Tag(purpose Purpose, message []byte) Tag {
-	switch {
-	case purpose == 0 || len(message) > len(m.short) && !m.shared:
+	switch long := m.long; {
+	case purpose == 0 || len(message) > len(m.short) && long == nil:
 		return m.compute(purpose, message)
 	case len(message) > len(m.short):
-		if purpose != m.longFor || !bytes.Equal(message, m.long) {
-			m.longFor, m.long, m.longTag = purpose, append(m.long[:0], message...), m.compute(purpose, message)
+		if purpose != long.purpose || !bytes.Equal(message, long.message) {
+			*long = tagged{purpose, append(long.message[:0], message...), m.compute(purpose, message)}
 		}
-		return m.longTag
+		return long.tag
 	case purpose != m.shortFor || !bytes.Equal(message, m.short[:m.shortSize]):
 		m.shortFor, m.shortSize, m.shortTag = purpose, uint8(copy(m.short[:], message)), m.compute(purpose, message)
 	}
 	return m.shortTag
 }
 
-// start returns the keyed hash, with nothing written.
-func (m *MAC) start() hash.Hash {
-	if m.hash == nil {
-		return hmac.New(sha256.New, m.key[:])
-	}
-	m.hash.Reset()
-	return m.hash
-}
-
 func (m *MAC) compute(purpose Purpose, message []byte) Tag {
-	h := m.start()
-	m.scratch[0] = byte(purpose)
-	h.Write(m.scratch[:1])
-	// Copying keeps the caller's buffer off the heap.
-	for len(message) > 0 {
-		n := copy(m.scratch[:], message)
-		h.Write(m.scratch[:n])
-		message = message[n:]
-	}
-	return Tag(binary.BigEndian.Uint64(h.Sum(m.scratch[:0])))
+	sum := m.key.authenticate([]byte{byte(purpose)}, message)
+	return Tag(binary.BigEndian.Uint64(sum[:]))
 }
 
-// derive returns the secret that follows from the key for one purpose and index.
-func (m *MAC) derive(purpose string, index int) Secret {
-	h := m.start()
-	h.Write(binary.BigEndian.AppendUint32(append(append(m.scratch[:0], purpose...), 0), uint32(index)))
-	return Secret(h.Sum(m.scratch[:0]))
+// authenticate is HMAC-SHA-256 of the head and then the rest. Package hmac would have to keep 600 bytes for each key, or allocate
+// them for each tag. With thousands of keys, fetching those from memory takes longer than this does: see journal/cost.md.
+func (s *Secret) authenticate(head, rest []byte) [sha256.Size]byte {
+	var room [4 * sha256.BlockSize]byte // for any report
+	key := room[:sha256.BlockSize]
+	copy(key, s[:])
+	subtle.XORBytes(key, key, innerPad)
+	inner := sha256.Sum256(append(append(key, head...), rest...))
+	subtle.XORBytes(key, key, innerToOuterPad)
+	return sha256.Sum256(append(key, inner[:]...))
 }
+
+// The pads are those of RFC 2104.
+var innerPad, innerToOuterPad = bytes.Repeat([]byte{0x36}, sha256.BlockSize), bytes.Repeat([]byte{0x36 ^ 0x5c}, sha256.BlockSize)
 
 // Ring derives one key for each sensor on first use and keeps it. Callers
 // bound its size by asking only about sensors that can be near. It is not

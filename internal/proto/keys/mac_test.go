@@ -20,7 +20,7 @@ func FuzzTagIsHMAC(f *testing.F) {
 	f.Add([]byte("a report of some length"), []byte("a report of some"), byte(ForReport)) // as much of it as a short one holds
 	f.Fuzz(func(t *testing.T, first, second []byte, purpose byte) {
 		key := Secret(sha256.Sum256(first))
-		mac, shared := NewMAC(key), &MAC{key: key, shared: true}
+		mac, shared := NewMAC(key), &MAC{key: key, long: new(tagged)}
 		for _, purpose := range []byte{purpose, purpose + 1} {
 			for _, message := range [][]byte{first, first, second, first} {
 				h := hmac.New(sha256.New, key[:])

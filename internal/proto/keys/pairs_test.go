@@ -18,7 +18,7 @@ func TestASensorLearnsOfARekeyFromItsReceiptsAndThenRefusesTheOldKey(t *testing.
 		}
 		return tag(NewMAC(laterPair(a.own(id), node, generation)))
 	}
-	p := NewPairs(Sensor{Own: a.own(id), Receipt: map[int]Secret{0: a.cache.pair(a.receipts(0), id), 1: a.cache.pair(a.receipts(1), id), 2: a.cache.pair(a.receipts(2), id)}})
+	p := NewPairs(Sensor{Own: a.own(id), Receipt: map[int]Secret{0: pairOf(a.receipts(0), id), 1: pairOf(a.receipts(1), id), 2: pairOf(a.receipts(2), id)}})
 	for i, step := range []struct {
 		tag  Tag
 		good bool

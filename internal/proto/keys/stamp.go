@@ -26,7 +26,7 @@ type Stamped [aes.BlockSize]byte
 func (a Authority) stampKeys(id roster.SensorID) []byte {
 	all := make([]byte, aes.BlockSize, (1+stampBits)*aes.BlockSize)
 	for bit := range stampBits {
-		key := a.cache.derive(a.Secret, "stamps", bit)
+		key := a.Secret.derive("stamps", bit)
 		if bit == int(id%stampBits) {
 			copy(all[:aes.BlockSize], key[:])
 		}
