@@ -141,6 +141,6 @@ func (a *assessor) settle(sub *subregion) {
 	}
 	sub.waiting = slices.Delete(sub.waiting, 0, released)
 	for _, t := range ready { // last, since this may lead to further queries being admitted
-		t.ready()
+		t.finishWaiting()
 	}
 }

@@ -49,6 +49,9 @@ func (l *links) takeAsks(from *peer, asks []message.Ask) {
 			}
 		}
 	}
+	if len(asks) >= wideQuery/2 { // the follower may lead the other half
+		l.probes.admitGathered()
+	}
 	l.probes.sendQueued()
 }
 

@@ -62,6 +62,9 @@ func (p *pacer) sent(now steady.Time, node int) {
 	p.paidAt = max(p.paidAt, now.Add(-timerGrain)).Add(probeCost)
 }
 
+// pause holds the next burst back for a timer's grain.
+func (p *pacer) pause(now steady.Time) { p.paidAt = max(p.paidAt, now.Add(timerGrain)) }
+
 // idle reports whether no reply is likely to come within a timer's grain.
 func (p *pacer) idle(now steady.Time) bool {
 	return len(p.awaited) == 0 || now.Sub(p.awaited[len(p.awaited)-1].at) >= timerGrain

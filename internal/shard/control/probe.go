@@ -43,6 +43,8 @@ type prober struct {
 	round fresh.Round
 	// arrivals are the queries that have come since sendQueued last ran.
 	arrivals fresh.Arrivals[*PendingQuery]
+	// gathering has the wide ones that wait for each other.
+	gathering fresh.Gathering[*PendingQuery]
 	// queue is the nodes whose probes are due, and wait for the pacer.
 	queue []*storageNode
 	pace  pacer
@@ -183,9 +185,21 @@ func (p *prober) schedule(node *storageNode) {
 func (p *prober) sendQueued() {
 	for more := true; more; more = !p.arrivals.Attend(len(p.queue) > 0 || p.asks.due() != steady.Never) {
 		for _, t := range p.arrivals.Take() {
-			t.admit()
+			if !t.gathers() || !p.gathering.Hold(p.clock.Steady(), p.clock.Now(), t) {
+				t.admit()
+			}
+		}
+		if now := p.clock.Steady(); now >= p.gathering.Due() {
+			p.pace.pause(now) // so that the other replicas can add their own
+			p.admitGathered()
 		}
 		p.sendDue()
+	}
+}
+
+func (p *prober) admitGathered() {
+	for _, t := range p.gathering.Release() {
+		t.admit()
 	}
 }
 
@@ -231,7 +245,7 @@ func (p *prober) sendBurst() {
 }
 
 func (p *prober) due() steady.Time {
-	due := min(p.nextAt, p.asks.due(), p.replies.due())
+	due := min(p.nextAt, p.asks.due(), p.replies.due(), p.gathering.Due())
 	if len(p.queue) == 0 {
 		return due
 	}

@@ -120,8 +120,23 @@ func (t *PendingQuery) admit() {
 		}
 	}
 	if t.awaiting--; t.awaiting == 0 {
-		t.ready()
+		t.finishWaiting()
 	}
+}
+
+// A query about wideQuery subregions or more costs several times as much in probes as in all else.
+const wideQuery = 64
+
+// gathers reports whether the query may wait for others, to share their probes. The process's own come seldom.
+func (t *PendingQuery) gathers() bool {
+	return len(t.parts) >= wideQuery && !t.hurried && !t.everyHolder
+}
+
+func (t *PendingQuery) finishWaiting() {
+	if t.gathers() {
+		t.node.probes.gathering.Done()
+	}
+	t.ready()
 }
 
 // standing returns that of the query's i-th subregion, once the pending query is ready.
