@@ -30,8 +30,9 @@ type Options struct {
 	// Interfere, if set, is called before each write to a file and each sync.
 	// It may delay the operation, or fail it.
 	Interfere func(sync bool) error
-	// Small halves the memory, for a store that is written and read at a few kilobytes a second. It is off because
-	// a busier one needs that memory. Turn it on for a storage node: see journal/switches.md.
+	// Small halves the memory, for a store that is written and read at a few kilobytes a second. It also leaves out the
+	// warning of a slow disk, whose timers wake an idle process more often than its writes do. It is off because a busier
+	// store needs that memory. Turn it on for a storage node, which reports a stalled disk itself: see journal/switches.md.
 	Small bool
 	// Queue is how many bytes of writes may wait in memory, so that Write need not wait for a slow disk: see journal/background-work.md.
 	// It is off by default, since it costs that memory and a copy of each write. Set it if others wait for the writer.
@@ -106,7 +107,9 @@ func Open(dir string, o Options) (*Disk, error) {
 				compactInParallel(options)
 			}
 		}
-		options.WithFSDefaults() // watches for slow writes
+		if !o.Small {
+			options.WithFSDefaults() // watches for slow writes
+		}
 	})
 	if err != nil {
 		return nil, err
