@@ -34,7 +34,6 @@ const (
 
 // longFrames has the kinds that may exceed maxOther, by their CBOR keys.
 var longFrames = map[byte]int{
-	3:  signedlog.MaxBatchSize + envelope,     // Push
 	6:  MaxMessage,                            // Batches
 	8:  signedlog.MaxStatementSize + envelope, // Answer
 	10: maxHorizon + envelope,                 // Horizon
@@ -50,7 +49,7 @@ func DecodeFrom(sender Role, frame []byte) (*Message, error) {
 	if sender == Storage && len(frame) > maxStatus && (len(frame) > longestFrame(frame) || overrunsPortion(frame)) {
 		return nil, errBounds
 	}
-	return Decode(frame)
+	return decode(frame, sender == Control)
 }
 
 // overrunsPortion reports whether a frame has a batch that begins beyond a Portion. It leaves the batches unparsed, since that is the costly part.
@@ -82,6 +81,9 @@ func overrunsPortion(frame []byte) bool {
 // longestFrame returns the bound for a frame's kind, from its first three bytes.
 func longestFrame(frame []byte) int {
 	const keyFollows = 0x18
+	if frame[0] == leadPush {
+		return signedlog.MaxBatchSize + envelope
+	}
 	if frame[0] != leadOneField {
 		return maxStatus
 	}

@@ -51,7 +51,7 @@ func TestTheLargestHonestMessagesAreWithinBoundsAndNoLargerOnes(t *testing.T) {
 		return &message.Message{Answer: &message.Answer{ID: math.MaxUint64, Statement: make([]byte, size)}}
 	}
 	shares := func(count int) *message.Message {
-		return &message.Message{Stored: &message.Stored{Shares: make(message.Shares, count)}}
+		return &message.Message{Stored: &message.Stored{Shares: make([]keys.Tag, count)}}
 	}
 	piece := func(size int) *message.Message {
 		return &message.Message{SegmentReply: &segment.Reply{Bytes: make([]byte, size)}}

@@ -1,8 +1,6 @@
 package message
 
 import (
-	"encoding/binary"
-
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/report"
@@ -13,28 +11,12 @@ import (
 // Stored says that a batch, and so all before it, is synced to a holder's disk.
 // A control process says it of its own action once that is confirmed.
 type Stored struct {
-	_    struct{} `cbor:",toarray"`
 	Log  signedlog.Log
 	Head signedlog.Head
 	// Shares has a backup's half of the receipt for each entry.
-	Shares Shares
+	Shares []keys.Tag
 	// Peer is the storage node at the far end: the primary on the way up, and that backup on the way down.
 	Peer int
-}
-
-// Shares encodes as its tags' bytes and no more.
-type Shares []keys.Tag
-
-// MarshalBinary packs the shares.
-func (s Shares) MarshalBinary() ([]byte, error) {
-	return binary.Append(nil, binary.BigEndian, []keys.Tag(s))
-}
-
-// UnmarshalBinary unpacks them.
-func (s *Shares) UnmarshalBinary(packed []byte) error {
-	*s = make(Shares, len(packed)/keys.TagSize)
-	_, err := binary.Decode(packed, binary.BigEndian, []keys.Tag(*s))
-	return err
 }
 
 // Receipts go from a primary to the neighbour whose radio heard the reports, by way of the control center.

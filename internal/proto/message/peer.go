@@ -43,8 +43,8 @@ const MaxMessage = 4 << 20
 type Message struct {
 	Probe    *Probe           `cbor:"-"`
 	Status   *Status          `cbor:"-"`
-	Push     *signedlog.Batch `cbor:"3,keyasint,omitempty"`
-	Stored   *Stored          `cbor:"4,keyasint,omitempty"`
+	Push     *signedlog.Batch `cbor:"-"`
+	Stored   *Stored          `cbor:"-"`
 	Fetch    *Fetch           `cbor:"5,keyasint,omitempty"`
 	Batches  *Batches         `cbor:"6,keyasint,omitempty"`
 	Inquiry  *Inquiry         `cbor:"7,keyasint,omitempty"`

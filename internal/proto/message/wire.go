@@ -7,17 +7,20 @@ import (
 	"time"
 
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
-// Under load nearly every frame is a Probe or a Status, and a backhaul is paid
+// Under load nearly every frame is a Probe, a Status, a Push or a Stored, and a backhaul is paid
 // for by the byte. So those, and what carries them, skip CBOR. Each is a lead byte,
 // which no CBOR map begins with and which holds its flags, and then:
 //
 //	Probe   serial (4 bytes), version (4), and the time in ms as a varint, unless it is 0
 //	Status  serial, version, the time; the incarnation and chain (8 each) if whole; the trip in µs if
 //	        relayed; and the holdings in CBOR, unless there are none
+//	Push    the key under which the sender has checked it (8), and the signed batch
+//	Stored  the subregion and the peer as varints; the head's chain (8), number as a varint, and hash; and the shares
 //	Relay   the node as a varint, and the frame of the message
 //	Asks    for each: the node as a varint, the length of its Probe's frame (4), and that frame
 //	Replies the same, with a Status
@@ -36,6 +39,10 @@ const (
 	leadAsks    = 0x21
 	leadReplies = 0x22
 	maskLead    = 0xf0
+
+	leadPush   = 0x30
+	leadStored = 0x40
+	flagOffice = 0x01
 
 	// Any other frame is a CBOR map of one pair, or of none. Receivers check a message by its kind
 	// and then act on it, so one of two kinds could pass the checks as one and be acted on as the other.
@@ -59,6 +66,11 @@ func Append(frame []byte, m *Message) []byte {
 		return m.Probe.appendFrame(slices.Grow(frame, usualSize))
 	case m.Status != nil:
 		return m.Status.appendFrame(slices.Grow(frame, usualSize))
+	case m.Push != nil:
+		frame = append(slices.Grow(frame, usualSize+len(m.Push.Signed)), leadPush)
+		return append(binary.BigEndian.AppendUint64(frame, uint64(m.Push.CheckedUnder())), m.Push.Signed...)
+	case m.Stored != nil:
+		return m.Stored.appendFrame(slices.Grow(frame, 2*usualSize+keys.TagSize*len(m.Stored.Shares)))
 	case m.Relay != nil:
 		return Append(binary.AppendVarint(append(slices.Grow(frame, usualSize), leadRelay), int64(m.Relay.Node)), m.Relay.Message)
 	case m.Asks != nil:
@@ -125,21 +137,38 @@ func (s *Status) appendFrame(frame []byte) []byte {
 	return frame
 }
 
+func (s *Stored) appendFrame(frame []byte) []byte {
+	frame = append(frame, leadStored|flag(flagOffice, s.Log.Office))
+	frame = binary.AppendVarint(binary.AppendVarint(frame, int64(s.Log.Subregion)), int64(s.Peer))
+	frame = binary.AppendVarint(binary.BigEndian.AppendUint64(frame, uint64(s.Head.Incarnation)), int64(s.Head.Seq))
+	frame = append(frame, s.Head.Hash[:]...)
+	for _, share := range s.Shares {
+		frame = binary.BigEndian.AppendUint64(frame, uint64(share))
+	}
+	return frame
+}
+
 // reader takes fields off the front of a frame. After an error it gives zeros.
 type reader struct {
 	rest []byte
 	err  error
+	// trusted is set if a control process has sent the frame.
+	trusted bool
+}
+
+func (r *reader) bytes(size int) (taken []byte) {
+	if len(r.rest) < size {
+		r.rest, r.err = nil, errShort
+		return nil
+	}
+	taken, r.rest = r.rest[:size], r.rest[size:]
+	return taken
 }
 
 func (r *reader) word(size int) (w uint64) {
-	if len(r.rest) < size {
-		r.rest, r.err = nil, errShort
-		return 0
-	}
-	for _, b := range r.rest[:size] {
+	for _, b := range r.bytes(size) {
 		w = w<<8 | uint64(b)
 	}
-	r.rest = r.rest[size:]
 	return w
 }
 
@@ -180,12 +209,30 @@ func (r *reader) status(lead byte) Status {
 	return s
 }
 
+func (r *reader) push() (b *signedlog.Batch) {
+	key := signedlog.KeyMark(r.word(8))
+	if b, r.err = signedlog.ParseBatch(slices.Clone(r.rest)); r.err == nil && r.trusted {
+		b.TakeWord(key)
+	}
+	return b
+}
+
+func (r *reader) stored(lead byte) *Stored {
+	s := &Stored{Log: signedlog.Log{Subregion: int(r.varint()), Office: lead&flagOffice != 0}, Peer: int(r.varint())}
+	s.Head.Incarnation, s.Head.Seq = signedlog.Incarnation(r.word(8)), uint64(r.varint())
+	copy(s.Head.Hash[:], r.bytes(len(s.Head.Hash)))
+	for s.Shares = slices.Grow(s.Shares, len(r.rest)/keys.TagSize); len(r.rest) > 0; {
+		s.Shares = append(s.Shares, keys.Tag(r.word(keys.TagSize)))
+	}
+	return s
+}
+
 func (r *reader) relay() (relay *Relay) {
 	relay = &Relay{Node: int(r.varint())}
 	if len(r.rest) > 0 && r.rest[0] == leadRelay {
 		r.err = errKinds
 	} else {
-		relay.Message, r.err = Decode(r.rest)
+		relay.Message, r.err = decode(r.rest, r.trusted)
 	}
 	return relay
 }
@@ -227,16 +274,22 @@ func (d *Decoder) DecodeFrom(sender Role, frame []byte) (*Message, error) {
 }
 
 // Decode reads an untrusted frame.
-func Decode(frame []byte) (*Message, error) {
+func Decode(frame []byte) (*Message, error) { return decode(frame, false) }
+
+func decode(frame []byte, trusted bool) (*Message, error) {
 	if len(frame) == 0 {
 		return nil, errShort
 	}
-	m, r := new(Message), reader{rest: frame[1:]}
+	m, r := new(Message), reader{rest: frame[1:], trusted: trusted}
 	switch lead := frame[0]; {
 	case lead&maskLead == leadProbe:
 		m.Probe = new(r.probe(lead))
 	case lead&maskLead == leadStatus:
 		m.Status = new(r.status(lead))
+	case lead == leadPush:
+		m.Push = r.push()
+	case lead&maskLead == leadStored:
+		m.Stored = r.stored(lead)
 	case lead == leadRelay:
 		m.Relay = r.relay()
 	case lead == leadAsks:

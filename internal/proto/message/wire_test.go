@@ -1,6 +1,7 @@
 package message
 
 import (
+	"crypto/ed25519"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"example.com/levee/internal/proto/codec"
+	"example.com/levee/internal/proto/keys"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
 
@@ -90,7 +93,7 @@ func TestShortFormsAreShortAndRefusedIfCutOff(t *testing.T) {
 }
 
 func TestOtherMessagesComeBackAsTheyWere(t *testing.T) {
-	for _, m := range []*Message{{}, {Leave: new(signedlog.Incarnation)}, {Stored: &Stored{Peer: 3, Shares: Shares{1, 1 << 63}}}} {
+	for _, m := range []*Message{{}, {Leave: new(signedlog.Incarnation)}, {Stored: &Stored{Peer: 3, Shares: []keys.Tag{1, 1 << 63}}}} {
 		if got, err := Decode(Encode(m)); err != nil || !reflect.DeepEqual(got, m) {
 			t.Errorf("%+v came back as %+v, %v", m, got, err)
 		}
@@ -116,5 +119,57 @@ func TestEachNeighboursMessagesShareOneLane(t *testing.T) {
 		if class, lane := tc.m.Class(); class != tc.class || lane != tc.lane {
 			t.Errorf("case %d: class %d, lane %d", i, class, lane)
 		}
+	}
+}
+
+func TestSharesKeepEveryField(t *testing.T) {
+	head := signedlog.Head{Incarnation: 1<<63 + 5, Seq: 1<<63 + 7, Hash: signedlog.Hash{1, 31: 2}}
+	for _, s := range []*Stored{
+		{Log: signedlog.Log{Subregion: 4321}, Head: head, Shares: []keys.Tag{1<<63 + 9, 0}, Peer: 4322},
+		{Log: signedlog.Log{Subregion: 3, Office: true}, Head: head},
+	} {
+		frame := Encode(&Message{Stored: s})
+		if got, err := Decode(frame); err != nil || !reflect.DeepEqual(got.Stored, s) {
+			t.Errorf("%+v came back as %+v, %v", s, got, err)
+		}
+		if _, err := Decode(frame[:len(frame)-1]); err == nil {
+			t.Errorf("%+v was taken without its last byte", s)
+		}
+	}
+	if fields := reflect.TypeFor[Stored]().NumField() + reflect.TypeFor[signedlog.Log]().NumField() + reflect.TypeFor[signedlog.Head]().NumField(); fields != 11 {
+		t.Error("a field has been added, and its short form must have it")
+	}
+}
+
+// Each batch here has a broken signature, under the mark of a key. So it is genuine only where the sender's word is taken.
+func TestOnlyAControlProcessCanVouchForABatch(t *testing.T) {
+	authority := keys.Authority{Secret: keys.Secret{1}}
+	public, later := authority.Public(roster.Span{Last: 1}), authority.Storage(7).Signer
+	arrives := func(from Role, key ed25519.PrivateKey, relayed bool) *signedlog.Batch {
+		m := &Message{Push: signedlog.Sign(key, signedlog.Contents{})}
+		if m.Push.Signed[len(m.Push.Signed)-1]++; relayed {
+			m = &Message{Relay: &Relay{Message: m}}
+		}
+		got, err := DecodeFrom(from, Encode(m))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return got.SignedBatches()[0]
+	}
+	own := authority.Storage(0).Signer
+	for _, relayed := range []bool{false, true} {
+		if !arrives(Control, own, relayed).Genuine(public) {
+			t.Error("a batch is checked again after a control process")
+		}
+		if arrives(Storage, own, relayed).Genuine(public) {
+			t.Error("a storage node's word is taken")
+		}
+		if arrives(Control, authority.Storage(1).Signer, relayed).Genuine(public) || arrives(Control, later, relayed).Genuine(public) {
+			t.Error("a key that is not known as the writer's passes")
+		}
+	}
+	public.Later = func(int) []ed25519.PublicKey { return []ed25519.PublicKey{later.Public().(ed25519.PublicKey)} }
+	if !arrives(Control, own, false).Superseded(public) || arrives(Control, later, false).Superseded(public) {
+		t.Error("the word does not tell a replaced key from the present one")
 	}
 }

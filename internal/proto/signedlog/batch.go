@@ -3,6 +3,7 @@ package signedlog
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,7 +62,26 @@ type Batch struct {
 	// signer is the key last seen to have signed it; this spares simulated
 	// nodes that share the batch from checking it again.
 	signer ed25519.PublicKey
+	// vouched is the key under which a control process has found it signed, or 0.
+	vouched KeyMark
 }
+
+// KeyMark tells one of a writer's keys from its others.
+type KeyMark uint64
+
+func markOf(key ed25519.PublicKey) KeyMark {
+	if len(key) != ed25519.PublicKeySize {
+		return 0
+	}
+	return KeyMark(binary.BigEndian.Uint64(key))
+}
+
+// CheckedUnder returns the key under which this process has found the batch signed, or 0 if it has not looked.
+func (b *Batch) CheckedUnder() KeyMark { return markOf(b.signer) }
+
+// TakeWord takes the CheckedUnder of the control process that has sent the batch. Those are trusted, so
+// Genuine then only makes sure that the key is one of the writer's. A storage node's word must never be taken.
+func (b *Batch) TakeWord(key KeyMark) { b.vouched = key }
 
 // Sign signs a new batch.
 func Sign(key ed25519.PrivateKey, c Contents) *Batch {
@@ -92,7 +112,7 @@ func (b *Batch) Genuine(public *keys.Public) bool {
 		return b.maySign(b.signer)
 	}
 	for _, key := range slices.Backward(all) {
-		if b.Signed.By(key) {
+		if b.vouched != 0 && b.vouched == markOf(key) || b.Signed.By(key) {
 			b.signer = key
 			return b.maySign(key)
 		}

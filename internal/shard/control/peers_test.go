@@ -9,6 +9,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/catchup"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/revision"
@@ -243,9 +244,9 @@ func TestSharesAndReceiptsGoOnlyToANeighbourAndInTheSendersOwnName(t *testing.T)
 func TestANodeCannotHaveMuchPassedOn(t *testing.T) {
 	const size = 8 << 10
 	for name, m := range map[string]message.Message{
-		"shares":          {Stored: &message.Stored{Log: signedlog.Log{Subregion: 2}, Shares: make(message.Shares, signedlog.MaxEntries)}},
+		"shares":          {Stored: &message.Stored{Log: signedlog.Log{Subregion: 2}, Shares: make([]keys.Tag, signedlog.MaxEntries)}},
 		"receipts":        {Receipts: &message.Receipts{Peer: 2, List: make([]report.Receipt, signedlog.MaxEntries)}},
-		"word of records": {Stored: &message.Stored{Log: signedlog.Log{Subregion: 2, Office: true}, Shares: make(message.Shares, size)}},
+		"word of records": {Stored: &message.Stored{Log: signedlog.Log{Subregion: 2, Office: true}, Shares: make([]keys.Tag, size)}},
 		"vitals":          {Vitals: &api.Vitals{Version: strings.Repeat("v", size)}},
 		"false horizons":  {Horizon: make([]byte, size)},
 	} {
