@@ -11,6 +11,11 @@
 // queries there are. While a reply is late they go twice as often. A primary leaves its newest batch out of a reply
 // until a backup has confirmed it, or for 3 s. No receipt can rest on such a batch, so no query need wait for it.
 //
+// # Wide queries under load
+//
+// While 6 to 60 queries a second each ask about 64 subregions or more, and some of them overlap, they leave together
+// every 80 ms. That begins after 4 s of such load, and ends within 4 s of its end.
+//
 // # Counting copies
 //
 // The status counts the holders that are up to date. A new batch gets 3 to 6 s to reach each. A holder does not
