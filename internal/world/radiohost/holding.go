@@ -2,6 +2,7 @@ package radiohost
 
 import (
 	"slices"
+	"time"
 
 	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
@@ -14,10 +15,11 @@ import (
 // for seconds. So the radio holds those for a while, and tells the node how long each has waited. The node
 // counts its deadlines from when the frame came. Any other frame goes at once, and those before it too.
 const (
-	// holdFor is how long after its last packet a gateway gets one with nothing pressing in it.
-	holdFor = steady.Moment
+	// holdFor is how long after its last packet a gateway gets one with nothing pressing in it. What is held misses a
+	// batch that is flushed meanwhile, so with a longer time the further batches would cost what the packets save.
+	holdFor = 500 * time.Millisecond
 	// A node that has had no link ack for half its limit sends a hail. So the first after such a lull is pressing.
-	ackLull = roster.ContactLimit/2 - 2*holdFor
+	ackLull = roster.ContactLimit/2 - holdFor - steady.Moment
 )
 
 // gatewayPost stands in the medium for a storage node's station.
