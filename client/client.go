@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -56,6 +57,8 @@ type Config struct {
 	NoProxy bool `json:"-"`
 	// MaxConnections bounds the connections to each server, streams apart. Further requests wait for one. The default is 1,024.
 	MaxConnections int `json:"-"`
+	// Through, if set, wraps the transport to each server, as for tracing.
+	Through func(http.RoundTripper) http.RoundTripper `json:"-"`
 
 	source source
 }

@@ -63,6 +63,9 @@ func (c *credentials) newConnections(a *access, most, readBuffer, writeBuffer in
 		if !onLoopback(a.seats[first].address) { // this unpacks a flood's answer in under half the time that net/http takes
 			p.asker = gzhttp.Transport(transport, gzhttp.TransportEnableZstd(false))
 		}
+		if c.through != nil {
+			p.asker = c.through(p.asker)
+		}
 		all.pools[first] = p
 	}
 	return all

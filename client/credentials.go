@@ -40,6 +40,7 @@ type credentials struct {
 	// resized is set if the servers are those of the cluster.json, and is given that when their number changes.
 	resized func(Config) error
 	noProxy bool
+	through func(http.RoundTripper) http.RoundTripper
 	// mostCalls is Config.MaxConnections.
 	mostCalls int
 	// tls trusts ca, or else the system's roots.
@@ -105,7 +106,7 @@ func pinnedName(ca string, refusal error) string {
 
 func newCredentials(config Config, trust *tls.Config) *credentials {
 	c := &credentials{source: config.source, rotates: config.Token == config.source.token, renews: config.CA == config.source.ca,
-		noProxy: config.NoProxy, mostCalls: cmp.Or(max(0, config.MaxConnections), mostCalls), ca: config.CA, tls: trust, began: time.Now()}
+		noProxy: config.NoProxy, through: config.Through, mostCalls: cmp.Or(max(0, config.MaxConnections), mostCalls), ca: config.CA, tls: trust, began: time.Now()}
 	c.current.Store(c.newAccess(config.Token, seatsOf(config.all(), config)))
 	return c
 }

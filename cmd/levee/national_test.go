@@ -2,7 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -66,4 +69,48 @@ func TestShardsThatAreStarvedOrSilentHoldUpNoOtherPartOfANationalStream(t *testi
 	}
 	healed := api.TimeOf(time.Now())
 	standing.awaitLabels("the whole levee again", 1, func(a *api.Answer) bool { return hasNewsOf(a, healed, 0, 1, 2, 3) })
+}
+
+func TestClientsLeaveAGatewayThatIsCutOffAndItCatchesUpAfterTheHeal(t *testing.T) {
+	t.Parallel()
+	_, r := up(t, t.TempDir(), small, "--set", "deployment.shard_size=1", "--set", "deployment.standby=false", "--set", "deployment.gateways=2")
+	r.awaitComplete()
+	viewer, err := r.client.AddToken(t.Context(), api.TokenRequest{Name: "ana", Role: "viewer"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	standing := r.followNation()
+	for number, url := range r.info().Gateways { // the stream is at one of them
+		only, err := client.New(client.Config{Servers: []string{url}, Token: viewer.Secret})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer only.Close()
+		vouches := func() bool {
+			a, err := only.Query(t.Context(), recent())
+			return err == nil && slices.ContainsFunc(a.Subregions, func(p api.Part) bool { return p.Label != api.Unavailable })
+		}
+		eventually(t, "an answer at the gateway", vouches)
+		r.fault(fmt.Sprint("cut gateway ", number))
+		cut := api.TimeOf(time.Now())
+		if vouches() {
+			t.Fatal("a gateway that is cut off vouches for a part")
+		}
+		standing.awaitLabels("the stream at the other gateway", 2, func(a *api.Answer) bool { return hasNewsOf(a, cut, 0, 1, 2, 3) })
+		r.awaitComplete()
+		if number == 0 {
+			r.fault("heal gateway 0")
+			eventually(t, "an answer after the heal", vouches)
+			continue
+		}
+		if _, err := r.client.RevokeToken(t.Context(), "ana", api.Note{}); err != nil {
+			t.Fatal(err)
+		}
+		r.fault("heal gateway 1")
+		eventually(t, "the revoked token refused", func() bool {
+			_, err := only.Query(t.Context(), recent())
+			refusal, refused := errors.AsType[*api.Problem](err)
+			return refused && refusal.Status == http.StatusUnauthorized
+		})
+	}
 }

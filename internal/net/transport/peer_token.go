@@ -43,6 +43,9 @@ func (id Identity) Token(epoch int) (string, error) {
 	return peerTokenPrefix + base64.RawURLEncoding.EncodeToString(codec.Encode(signedPeerToken{pair.Leaf.Raw, signature, epoch})), err
 }
 
+// IsPeerToken reports whether a token has the form of one. It checks nothing.
+func IsPeerToken(token string) bool { return strings.HasPrefix(token, peerTokenPrefix) }
+
 // OpenPeerToken checks that a token is that of a process with the same CA.
 func (id Identity) OpenPeerToken(token string) (p PeerToken, err error) {
 	text, isPeerToken := strings.CutPrefix(token, peerTokenPrefix)

@@ -20,7 +20,8 @@ func runGateway(ctx context.Context, p *cluster.Process) error {
 	if err != nil {
 		return err
 	}
-	options.Now = wallClock(p)
+	cut := cable{p}
+	options.Now, options.Detour, options.DetourCalls = wallClock(p), cut.serve, cut.call
 	api, err := daemon.OpenGateway(ctx, forDaemon(p), p.Launch.Sharing, options)
 	if err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/client"
+	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/serve/buffers"
 	"example.com/levee/internal/serve/export"
 	"example.com/levee/internal/serve/problems"
@@ -35,6 +36,11 @@ var (
 	passedHeaders = []string{"Authorization", "User-Agent", "Accept", "Accept-Encoding", "Content-Type", api.EraHeader, api.LastEventIDHeader, api.ProgressHeader}
 	keptBack      = []string{"Connection", "Date", api.LoadHeader}
 )
+
+// IsFromServer reports whether a request says that another server has sent it, for itself or for a client.
+func IsFromServer(r *http.Request) bool {
+	return r.Header[passedForHeader] != nil || transport.IsPeerToken(tokenOf(r))
+}
 
 func (c *call) wasPassedOn() bool { return c.Request.Header[passedForHeader] != nil }
 

@@ -62,6 +62,8 @@ type Options struct {
 	RadioMap func(ctx context.Context, subregion int) (any, error)
 	// Detour, if set, wraps what Serve serves. The simulator imitates a site's poor link with it.
 	Detour func(http.Handler) http.Handler
+	// DetourCalls is the same for the calls to other servers. The simulator cuts a gateway off with both.
+	DetourCalls func(http.RoundTripper) http.RoundTripper
 	// CopyStore, if set, copies the node's store into a folder that the caller then removes.
 	CopyStore func() (dir string, err error)
 	// Webhook is the URL that is told about alarms, or webhook.None. If empty, the one in the store stands. It replaces
@@ -201,7 +203,7 @@ func (s *Server) peerOptions() peer.Options {
 	return peer.Options{
 		Plan: s.Plan, Index: s.Index, Shard: s.shard, ControlURLs: s.ControlURLs, GatewayURLs: s.Gateways,
 		Identity: s.Identity, Token: s.Token, CA: s.CA, Certified: s.OwnCertificate != nil && !s.SharedCertificate,
-		Redialled: s.fan.Redial, Log: s.Log,
+		Through: s.DetourCalls, Redialled: s.fan.Redial, Log: s.Log,
 	}
 }
 

@@ -99,7 +99,7 @@ func (p *Peers) gatewaysInOrder(gateways int) (indexes []int) {
 
 // dial returns a client of some processes, with at most so many connections to each. The caller holds the lock.
 func (all *clients) dial(patience time.Duration, most int, indexes ...int) *client.Client {
-	some := client.Config{Token: all.token, CA: all.config.CA, Era: all.config.Era, Patience: patience, NoProxy: true, MaxConnections: most}
+	some := client.Config{Token: all.token, CA: all.config.CA, Era: all.config.Era, Patience: patience, NoProxy: true, MaxConnections: most, Through: all.peers.Through}
 	addresses := slices.Concat(all.config.Servers, all.config.Gateways)
 	for _, place := range indexes {
 		if place < 0 {

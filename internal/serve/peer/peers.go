@@ -31,6 +31,8 @@ type Options struct {
 	Token, CA string
 	// Certified is set where each process has its own certificate, which a rekey replaces.
 	Certified bool
+	// Through is that of the clients, and may be nil.
+	Through func(http.RoundTripper) http.RoundTripper
 	// Redialled, if set, is called when the clients have been made anew.
 	Redialled func()
 	Log       *slog.Logger

@@ -65,3 +65,16 @@ def gateway_misses_growth(r: Run) -> None:
     parts = lambda: len(r.read(GATEWAY + 1, "/v1/overview", kind="pressure", last="40s").get("subregions", ()))
     r.expect("P561", "a gateway that has missed a growth takes it up", r.until(lambda: parts() == 15, 30))
     r.finish()
+
+
+@drill(four_shards(("2-3", 5)))
+def cut_gateway(r: Run) -> None:
+    """A gateway is cut off from every other server."""
+    rule = "a gateway that is cut vouches for nothing"
+    r.at(35)
+    r.fault("cut gateway 0")
+    r.sleep(3)
+    label = r.read(GATEWAY, "/v1/readings", kind="pressure", above=80, last="30s").get("label")
+    r.expect("P463", rule, label in (None, "unavailable"), label)
+    r.fault("heal gateway 0")
+    r.finish(15)

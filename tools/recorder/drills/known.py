@@ -1,7 +1,6 @@
 """Drills of the faults behind the manual's known issues. Each names what it must break for as long as its issue stands."""
 
-from common import GATEWAY
-from drills.kit import drill, four_shards, scenario, strike
+from drills.kit import drill, scenario, strike
 from recording.run import Run
 
 SMALL = scenario(subregions=5, sensors=60, flood="1-2")
@@ -48,17 +47,3 @@ def known_one_source(r: Run) -> None:
     r.post("/v1/notes")
     r.fault("heal storage 0-4", "heal control 0", "heal control 1")
     r.finish(60)
-
-
-@drill(four_shards(("2-3", 5)))
-def known_cut_gateway(r: Run) -> None:
-    """A gateway is given the fault `cut`."""
-    rule = "a gateway that is cut vouches for nothing"
-    r.known_issue("the fault `cut` does nothing to a real gateway", "P463", rule)
-    r.at(35)
-    r.fault("cut gateway 0")
-    r.sleep(3)
-    label = r.read(GATEWAY, "/v1/readings", kind="pressure", above=80, last="30s").get("label")
-    r.expect("P463", rule, label in (None, "unavailable"), label)
-    r.fault("heal gateway 0")
-    r.finish(15)
