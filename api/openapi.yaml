@@ -363,7 +363,7 @@ paths:
           in: query
           description: >-
             Asks for the short form, which takes no window, `id` or `before`. It counts the open alarms by district, and lists only
-            the gravest of them: `limit`, or 20. Those that want an acknowledgement come first, and among equals the dangers.
+            the gravest of them, without their `history`: `limit`, or 20. Those that want an acknowledgement come first, and among equals the dangers.
             It is for screens, and may lack what one replica has confirmed in the last moment.
           schema: {type: string, enum: [district]}
         - {name: format, in: query, description: "`geojson` gives each alarm as a point and its lengths as lines. It does not go with `by`.", schema: {type: string, enum: [json, geojson]}}

@@ -24,7 +24,7 @@ func (c *Client) Relay(ctx context.Context, path, id string) iter.Seq2[api.Event
 			return
 		}
 		defer body.Close()
-		lines := bufio.NewReaderSize(watchedReader{body, quiet, func() time.Duration { return longestQuiet }}, 16<<10)
+		lines := bufio.NewReaderSize(watchedReader{body, quiet, func() time.Duration { return giveUpAfter }}, 16<<10)
 		for {
 			if e, err := readEvent(lines); !yield(e, err) || err != nil {
 				return

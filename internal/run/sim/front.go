@@ -79,6 +79,9 @@ func (x *exchange) fanOut() {
 	var err error
 	next, stop := iter.Pull(func(yield func(*gateway.Request) bool) {
 		joiner := join.Joiner{Front: joinFront{x, yield}, Plan: f.plan, Places: &f.places, Patience: time.Duration(f.plan.Replicas+1) * f.plan.Deadline}
+		if x.round != nil && join.IsNational(f.plan, x.whole.Subregions, x.whole.To) {
+			joiner.Due = x.whole.To.Add(joiner.Patience + storageTrips*f.longestTrip())
+		}
 		const unlimited = 1 << 30
 		x.joiner, x.Answer = &joiner, new(api.Answer)
 		err = joiner.Answer(x.whole, join.Limits{Answer: unlimited, Replies: unlimited}, x.Answer, nil)
@@ -98,6 +101,17 @@ func (x *exchange) fanOut() {
 		f.armCore()
 	}
 	f.doOn(queryThread, step)
+}
+
+// storageTrips is how many round trips to storage a server allows a national stream's round, beyond its patience.
+const storageTrips = 3
+
+// longestTrip returns the longest round trip to storage that the process knows of.
+func (f *front) longestTrip() time.Duration {
+	if f.own != nil {
+		return max(f.own.control.RoundTrip(), f.fan.RoundTrip())
+	}
+	return f.fan.RoundTrip()
 }
 
 // joinFront is a join.Front for one exchange.

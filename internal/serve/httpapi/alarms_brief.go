@@ -36,7 +36,9 @@ func (s *Server) briefAlarms(c *call) error {
 	list := api.Alarms{Alarms: []api.Alarm{}, ByDistrict: s.alarmsByDistrict(subregions, open), Coverage: end.Coverage}
 	slices.SortStableFunc(open, func(a, b *api.Alarm) int { return api.CompareUrgency(b, a) })
 	for _, a := range open[:min(len(open), cmp.Or(page, &api.Page{Limit: api.UsualGravest}).Limit)] {
-		list.Alarms = append(list.Alarms, *s.showAlarm(alarmEntry{Alarm: a}))
+		shown := s.showAlarm(alarmEntry{Alarm: a})
+		shown.History = nil // it grows for as long as a flood lasts
+		list.Alarms = append(list.Alarms, *shown)
 	}
 	return c.writeJSON(http.StatusOK, &list)
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,5 +70,27 @@ func TestAProcessThatHangsHasItsAlarmBeforeTheRequestIsGivenUp(t *testing.T) {
 	})
 	if state := w.servers[0].peers.States.All()[1]; state.State != api.ControlIsDown {
 		t.Errorf("its state is %+v", state)
+	}
+}
+
+func TestAProcessThatIsShortOfCPUDoesNotBlameOthersForItsOwnDelay(t *testing.T) {
+	t.Parallel()
+	const delay = 300 * time.Millisecond
+	var answered atomic.Int32
+	late := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if time.Sleep(delay); r.URL.Path == "/readyz" {
+			answered.Add(1)
+		}
+	}))
+	t.Cleanup(late.Close)
+	w := newWorld(t, settled, func(o *Options) {
+		o.Controls, o.Overload = slices.Replace(slices.Clone(o.Controls), 1, 2, late.URL), func() float64 { return 100 }
+	})
+	s := w.servers[0]
+	s.peers.Patience = delay / 10
+	inBackground(t, func(ctx context.Context) { s.watch.Follow(ctx, 1) })
+	w.eventually("it has asked twice", func() bool { return answered.Load() >= 2 })
+	if state := s.peers.States.All()[1]; state.State != api.ControlUp {
+		t.Errorf("its twin's state is %+v", state)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/paging"
 	"example.com/levee/internal/serve/peer"
+	"example.com/levee/internal/shard/budget"
 	"example.com/levee/internal/shard/control"
 	linkend "example.com/levee/internal/shard/outlet"
 )
@@ -37,6 +38,7 @@ func New(o Options) (*Server, error) {
 	s.judge, s.pulses = linkend.NewJudge(o.Node), linkend.NewPulses(o.Node, func(work func()) { go work() })
 	s.keeper = s.newKeeper()
 	s.watch = &peer.Watch{Peers: s.peers, Node: o.Node, Revisions: o.Revisions, Now: s.Now, Wake: s.Wake, Exchange: s.exchangeWith}
+	s.watch.Lag = func() time.Duration { return time.Duration((s.Overload() - 1) * float64(budget.UsualLag)) }
 	s.webhook, err = paging.New(s.pagingOptions())
 	return s, err
 }

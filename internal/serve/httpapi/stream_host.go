@@ -20,7 +20,7 @@ type streamHost struct{ s *Server }
 func (s *Server) streamOptions() stream.Options {
 	return stream.Options{
 		Host: streamHost{s}, Ledger: s.own, Sources: s.fan, Plan: s.Plan, Index: s.Index, Shard: s.shard, Owned: s.owned(),
-		Limits: s.Limits, MostStreams: s.sockets.MostStreams(), Now: s.Now,
+		Limits: s.Limits, MostStreams: s.sockets.MostStreams(), Now: s.Now, Log: s.Log,
 	}
 }
 

@@ -47,6 +47,8 @@ type Watch struct {
 	Node      Watcher
 	Revisions *revision.Book
 	Now       func() roster.Time
+	// Lag returns how long work now waits for a core in this process.
+	Lag func() time.Duration
 	// Wake is called after the node has been told something.
 	Wake func()
 	// Exchange exchanges revisions with a process, and returns what that now has, or nil.
@@ -90,7 +92,7 @@ func (w *Watch) Run(ctx context.Context) {
 // watchForDeadGateway has the node raise a gateway's alarm. The gateways are dealt out to the shards for that.
 func (w *Watch) watchForDeadGateway(ctx context.Context, number int) {
 	for {
-		answers := w.Peers.GatewayStates.ask(ctx, w.Peers.Client(GatewayIndex(number)), number, w.Peers.Patience)
+		answers := w.Peers.GatewayStates.ask(ctx, w.Peers.Client(GatewayIndex(number)), number, w.Peers.Patience+w.excuse())
 		if ctx.Err() != nil {
 			return
 		}
@@ -175,17 +177,24 @@ func (w *Watch) Follow(ctx context.Context, index int) {
 
 // awaitControl reports whether a process answers. While it waits for one that has been silent for long enough to have an alarm, it keeps calling overdue.
 func (w *Watch) awaitControl(ctx context.Context, index int, answeredAt time.Time, overdue func()) bool {
-	answers := make(chan bool, 1)
-	go func() { answers <- w.Peers.Check(ctx, index) }()
+	answers, excuse := make(chan bool, 1), w.excuse()
+	go func() { answers <- w.Peers.States.ask(ctx, w.Peers.Client(index), index, w.Peers.Patience+excuse) }()
 	for {
 		select {
 		case answered := <-answers:
 			return answered
-		case <-time.After(max(askSuspectEvery, control.ControlDownAfter-time.Since(answeredAt))):
+		case <-time.After(max(askSuspectEvery, excuse, control.ControlDownAfter-time.Since(answeredAt))):
 			w.Peers.States.Note(unanswered(index), time.Now())
 			overdue()
 		}
 	}
+}
+
+// excuse returns how much of a call's time may be this process's own fault. One that is short of CPU would otherwise raise an
+// alarm for every process that it watches, take their shards for dead, and so come to watch the whole network.
+func (w *Watch) excuse() time.Duration {
+	const turnsInACall, longest = 20, 10 * time.Second
+	return min(turnsInACall*w.Lag(), longest)
 }
 
 // unwatchedUpTo reports whether no process watches in the shards after this one's, round to another.

@@ -16,6 +16,7 @@ import (
 	"context"
 	"io"
 	"iter"
+	"log/slog"
 	"time"
 
 	"example.com/levee/api"
@@ -36,6 +37,7 @@ type Options struct {
 	Owned        roster.Span
 	Limits       admit.Limits
 	MostStreams  int
+	Log          *slog.Logger
 	Now          func() roster.Time
 }
 

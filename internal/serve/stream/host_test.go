@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"iter"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -64,7 +65,7 @@ func newHost() (*testHost, *Feeds) {
 	config.ShardSize = subregions / 2
 	h := &testHost{plan: must(roster.NewPlan(config)), now: start.Add(time.Hour)}
 	return h, New(Options{
-		Host: h, Ledger: h, Sources: h, Plan: h.plan, Owned: h.plan.Owned(0), Limits: limitsOf(8, plenty), MostStreams: 64,
+		Host: h, Ledger: h, Sources: h, Plan: h.plan, Owned: h.plan.Owned(0), Limits: limitsOf(8, plenty), MostStreams: 64, Log: slog.New(slog.DiscardHandler),
 		Now: func() roster.Time { return h.now },
 	})
 }

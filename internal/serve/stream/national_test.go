@@ -32,36 +32,62 @@ func TestOnlyAFewNationalFeedsOnDutyAreVital(t *testing.T) {
 	}
 }
 
-// movingHost has relays that hear nothing, and says that another source is better when it is told to.
+// movingHost lets a test play each connection of a relay, and say that another source is better.
 type movingHost struct {
 	*testHost
-	better  atomic.Bool
-	sources chan int
+	better      atomic.Bool
+	connections chan playedConnection
+}
+
+type playedConnection struct {
+	source int
+	lastID string
+	events chan api.Event
+	ended  <-chan struct{}
 }
 
 func (h *movingHost) Source(_, avoid int) int       { return 2 + (avoid+1)%2 }
 func (h *movingHost) HasBetterSource(int, int) bool { return h.better.Load() }
 
-func (h *movingHost) Follow(ctx context.Context, _ admit.Client, control int, _ api.StreamQuery, _ string) iter.Seq2[api.Event, error] {
-	return func(func(api.Event, error) bool) {
-		h.sources <- control
-		<-ctx.Done()
+func (h *movingHost) Follow(ctx context.Context, _ admit.Client, control int, _ api.StreamQuery, lastID string) iter.Seq2[api.Event, error] {
+	c := playedConnection{control, lastID, make(chan api.Event, 10), ctx.Done()}
+	h.connections <- c
+	return func(yield func(api.Event, error) bool) {
+		for e := range c.events {
+			if !yield(e, nil) {
+				return
+			}
+		}
+		yield(api.Event{}, io.EOF)
 	}
 }
 
-func TestARelayStaysWithoutLabelsAndMovesForABetterSource(t *testing.T) {
+func TestARelayMovesOnlyForABetterSourceAndBringsNewsMeanwhile(t *testing.T) {
 	base, fs := newHost()
-	h := &movingHost{testHost: base, sources: make(chan int, 100)}
+	h := &movingHost{testHost: base, connections: make(chan playedConnection, 100)}
 	fs.Host, fs.Sources = h, h
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	newIdleFeed(fs, standing(4, 7)).followOtherShards(ctx)
-	first := <-h.sources
-	if time.Sleep(4 * reviewSourceEvery); len(h.sources) > 0 {
+	relayed, _ := newIdleFeed(fs, standing(4, 7)).followOtherShards(t.Context())
+	first := <-h.connections
+	first.events <- api.Event{Label: &api.Labeling{ID: "first"}}
+	<-relayed
+	if time.Sleep(4 * reviewSourceEvery); len(h.connections) > 0 {
 		t.Error("it has moved for no reason")
 	}
-	if h.better.Store(true); <-h.sources == first {
-		t.Error("it has gone back to the same replica")
+
+	h.better.Store(true)
+	second := <-h.connections
+	h.better.Store(false)
+	first.events <- api.Event{Change: &api.Change{Entries: api.Entries{Readings: []api.Reading{{Sensor: 1}}}}}
+	if news := <-relayed; second.source == first.source || second.lastID != "first" || len(news.Readings) != 1 {
+		t.Errorf("while it waits for %+v, it brings %+v", second, news)
+	}
+	second.events <- api.Event{Label: &api.Labeling{ID: "second"}}
+	<-relayed
+	<-first.ended
+
+	close(second.events)
+	if third := <-h.connections; third.source == second.source || third.lastID != "second" {
+		t.Errorf("after a break it has begun %+v", third)
 	}
 }
 

@@ -12,11 +12,11 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/ledger/resume"
-	"example.com/levee/internal/platform/bell"
+	"example.com/levee/internal/serve/problems"
 )
 
 const (
-	// The pause before a stream at another shard is begun again grows by half of relayPause with each failure in a row.
+	// The pause before a stream at another shard is begun again grows by relayPause with each failure in a row. It is the longest after an overload.
 	relayPause, longestRelayPause = 100 * time.Millisecond, 2 * time.Second
 	// reviewSourceEvery is how often a relay asks whether another replica would be better.
 	reviewSourceEvery = 250 * time.Millisecond
@@ -81,11 +81,17 @@ type relay struct {
 	// origin is where the feed's readers may be owed readings from, and lastID is that of the latest label.
 	origin api.Time
 	lastID string
+	// present has had a label, and next has yet to. Either may be nil.
+	present, next *connection
+	// failed is the source of the last connection to fail, and failures counts those in a row that had no label.
+	failed, failures int
+	// outdone says that another replica was better than the present one at the last look.
+	outdone bool
 }
 
 func (f *feed) newRelay(share query.ShardSplit, out chan<- relayedNews) *relay {
 	s := f.feeds
-	r := &relay{feed: f, shard: share.Shard, query: api.StreamQuery{Query: f.query.Query}, out: out}
+	r := &relay{feed: f, shard: share.Shard, query: api.StreamQuery{Query: f.query.Query}, out: out, failed: -1}
 	r.query.Subregions = share.Subregions
 	// A reader who has resumed is also owed what comes in time, but too late for a short window.
 	r.origin = max(f.resolved.From.Add(-s.Plan.Lag).Stamp(), s.Plan.Start.Stamp()-1)
@@ -93,53 +99,114 @@ func (f *feed) newRelay(share query.ShardSplit, out chan<- relayedNews) *relay {
 	return r
 }
 
-// run goes on across breaks, until ctx ends. After each it tries another replica.
+// connection is one stream of a relay's, at one replica.
+type connection struct {
+	source int
+	hangUp context.CancelFunc
+}
+
+// arrival is an event of a connection, or why that has ended.
+type arrival struct {
+	from  *connection
+	event api.Event
+	err   error
+}
+
+// run goes on across breaks, until ctx ends.
+//
+// An overloaded replica may take many seconds to begin a stream. So the relay goes on reading its present connection until the
+// next has had a label. Meanwhile both bring news, which the feed passes on once.
 func (r *relay) run(ctx context.Context) {
-	const noSource = -1
-	for source, failures := noSource, 0; ctx.Err() == nil; {
-		source = r.feed.feeds.Sources.Source(r.shard, source)
-		if failures++; r.follow(ctx, source) {
-			failures = 0
-		}
-		select {
-		case <-time.After(min(relayPause*time.Duration(failures), longestRelayPause)/2 + rand.N(relayPause)):
-		case <-ctx.Done():
-		}
-	}
-}
-
-// follow passes on what one connection brings. It reports whether that has had a label.
-func (r *relay) follow(ctx context.Context, source int) (labelled bool) {
-	connected, hangUp := context.WithCancel(ctx)
-	defer hangUp()
-	go func() {
-		r.awaitBetterSource(connected, source)
-		hangUp()
-	}()
-	for e, err := range r.feed.feeds.Follow(connected, r.feed.client(), source, r.query, r.lastID) {
-		if err != nil {
-			break
-		}
-		labelled = labelled || e.Label != nil
-		select {
-		case r.out <- r.newsOf(e):
-		case <-ctx.Done():
-		}
-	}
-	return labelled
-}
-
-// awaitBetterSource returns once another replica has been better at two looks in a row, or ctx has ended.
-func (r *relay) awaitBetterSource(ctx context.Context, source int) {
-	for looks := 0; looks < 2; looks++ {
+	arrivals, review := make(chan arrival), time.NewTimer(0)
+	defer review.Stop()
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-bell.Next(reviewSourceEvery):
+		case <-review.C:
+			if r.callsForNext() {
+				r.next = r.connect(ctx, arrivals)
+			}
+			review.Reset(reviewSourceEvery)
+		case a := <-arrivals:
+			switch {
+			case a.from != r.present && a.from != r.next: // it has been hung up on
+			case a.err != nil:
+				r.lose(a)
+				review.Reset(r.pauseAfter(a.err))
+			default:
+				r.take(ctx, a)
+			}
 		}
-		if !r.feed.feeds.Sources.HasBetterSource(r.shard, source) {
-			looks = -1
+	}
+}
+
+// callsForNext reports whether another connection should be begun: there is none, or at two looks in a row another replica has been better.
+func (r *relay) callsForNext() bool {
+	switch {
+	case r.next != nil:
+		return false
+	case r.present == nil:
+		return true
+	}
+	outdoneBefore := r.outdone
+	r.outdone = r.feed.feeds.Sources.HasBetterSource(r.shard, r.present.source)
+	return r.outdone && outdoneBefore
+}
+
+// connect begins a stream at the best replica but the present one, or else but the last that failed.
+func (r *relay) connect(ctx context.Context, arrivals chan<- arrival) *connection {
+	s, avoid := r.feed.feeds, r.failed
+	if r.present != nil {
+		avoid = r.present.source
+	}
+	connected, hangUp := context.WithCancel(ctx)
+	c := &connection{source: s.Sources.Source(r.shard, avoid), hangUp: hangUp}
+	events := s.Follow(connected, r.feed.client(), c.source, r.query, r.lastID)
+	go func() {
+		for e, err := range events {
+			select {
+			case arrivals <- arrival{c, e, err}:
+			case <-connected.Done():
+				return
+			}
 		}
+	}()
+	return c
+}
+
+func (r *relay) lose(a arrival) {
+	r.feed.feeds.Log.Debug("a relay's stream has ended", "at", a.from.source, "error", a.err)
+	a.from.hangUp()
+	r.failed = a.from.source
+	if a.from == r.next {
+		r.next = nil
+		r.failures++
+	} else {
+		r.present = nil
+	}
+}
+
+// pauseAfter returns how long to wait before the next connection. It is spread, so that relays do not all come back at once.
+func (r *relay) pauseAfter(why error) time.Duration {
+	pause := min(relayPause*time.Duration(1+r.failures), longestRelayPause)
+	if problems.OverloadIn(why) != nil {
+		pause = longestRelayPause
+	}
+	return pause/2 + rand.N(pause)
+}
+
+// take passes an event on. With its first label the next connection becomes the present one.
+func (r *relay) take(ctx context.Context, a arrival) {
+	if a.from == r.next && a.event.Label != nil {
+		if r.present != nil {
+			r.present.hangUp()
+		}
+		r.present, r.next, r.failures, r.outdone = r.next, nil, 0, false
+	}
+	select {
+	case r.out <- r.newsOf(a.event):
+	case <-ctx.Done():
 	}
 }
 

@@ -83,7 +83,9 @@ func (f *feed) begin(ctx context.Context) {
 
 // showLife sends a keepAlive, once the state machine has shown that it runs. If that is stuck, the readers move on.
 func (f *feed) showLife() {
-	f.feeds.Ledger.AwaitTurn()
+	if !f.name.relayed { // a relay goes by the pulses, and its news must not wait
+		f.feeds.Ledger.AwaitTurn()
+	}
 	f.publish(keepAlive, nil)
 }
 
