@@ -13,6 +13,7 @@
 #   down                           stop the share
 #   gather HOST...                 copy those machines' records, unless they are here already
 #   gather-results HOST...         copy only their samples and their folder of results
+#   fetch HOST FOLDER              copy one machine's records into a folder of their own
 #   fault WHAT FROM TO HOST...     note in the truth what befell those gathered machines; TO may be "never"
 #   check FIRST-LAST ARGUMENTS...  hold the parts in that zone of every gathered answer, and of any in further folders, against the truth
 #   table FROM TO                  print where the time of the gathered machines went
@@ -57,15 +58,18 @@ down() {
 	tail --pid "$(<"$WORK/pid")" -f /dev/null
 }
 
-copy() { wget -q -r -np -nH -R 'index.html*' -e robots=off -P "$gathered/$1" "${@:2}" "http://$1:6060/"; }
+fetch() { wget -q -r -np -nH -R 'index.html*' -e robots=off -P "$2" "${@:3}" "http://$1:6060/"; }
 
-gather() {
-	for host; do [ -d "$gathered/$host" ] || copy "$host"; done
-}
+# Each machine takes the others in an order of its own, so that they do not all ask one at once.
+for_each() { printf '%s\n' "${@:2}" | shuf | xargs -P 8 -n 1 "$0" "$1"; }
 
-gather-results() {
-	for host; do copy "$host" -X /load,/truth; done
-}
+gather-one() { [ -d "$gathered/$1" ] || fetch "$1" "$gathered/$1"; }
+
+gather-results-one() { fetch "$1" "$gathered/$1" -X /load,/truth; }
+
+gather() { for_each gather-one "$@"; }
+
+gather-results() { for_each gather-results-one "$@"; }
 
 fault() {
 	local what=$1 from=$2 to=$3 host role n event at

@@ -4,9 +4,9 @@
 # file, which plays the national center and measures the floors.
 #
 #   surge.sh play      run the share and the loads, until the surge has ended
-#   surge.sh gather    then copy what the checks need. After that, only CENTER and the machines with sensors are needed
+#   surge.sh gather    then copy the servers' records. After that, only CENTER and the machines with sensors are needed
 #   surge.sh check     then check the staff's answers and the center's, each in this machine's subregions
-#   surge.sh report    then, on CENTER, print both verdicts and where the time went
+#   surge.sh report    then, on CENTER, print both verdicts, the simulator's lag, the clocks and where the time went
 #
 # HEIGHT and END are the seconds at which the scenario's height begins and its run ends. SKEW is for levee check.
 set -euo pipefail
@@ -26,14 +26,21 @@ zone() {
 
 load() { "$steps" load "$1" $begin --for $((end - (begin > EPOCHSECONDS ? begin : EPOCHSECONDS)))s --seed "$RANDOM" --only "$1" "${@:2}" >"$results/$1.load" 2>"$WORK/$1.log"; }
 
+# The floors end before a shard is lost. Every machine's clock is measured before and after them.
+# shellcheck disable=SC2046
+measure_floors() {
+	"$steps" floor $begin 10s $(hosts_with .) | grep -E 'clocks|no echo'
+	"$steps" floor $height $(((end - height) * 2 / 3))s $(hosts_with storage) | grep -v clocks
+	"$steps" floor $((end - 10)) 10s $(hosts_with .) | grep -E 'clocks|no echo'
+}
+
 play() {
 	mkdir -p "$results"
 	if [ "$HOST" = "$CENTER" ]; then
 		"$steps" publish
-		# The floors end before a shard is lost.
-		# shellcheck disable=SC2046
-		"$steps" floor $height $(((end - height) * 2 / 3))s $(hosts_with storage) >"$results/floors" 2>&1 &
+		measure_floors >"$results/floors" 2>&1 &
 		load center
+		"$levee" radio --dir "$AUTHORITY" >"$results/radio" 2>&1 || true # the report shows the error
 		wait $!
 		return
 	fi
@@ -52,8 +59,7 @@ gather() {
 	if [ "$HOST" = "$CENTER" ]; then
 		"$steps" gather-results $(hosts_with $servers)
 	elif zone >/dev/null; then
-		"$steps" gather $(hosts_with $servers) "$CENTER"
-		mv "$WORK/gathered/$CENTER" "$WORK/center"
+		"$steps" gather $(hosts_with $servers)
 	fi
 }
 
@@ -61,6 +67,7 @@ check() {
 	local span
 	span=$(zone) || return 0
 	"$steps" check "$span" "$WORK/public" --skew "${SKEW:-100ms}" >"$results/staff.json" 2>"$results/staff.log" &
+	"$steps" fetch "$CENTER" "$WORK/center"
 	"$steps" check "$span" "$WORK/center" --skew "${SKEW:-100ms}" >"$results/center.json" 2>"$results/center.log" &
 	wait # the report tells of any broken promise
 }
@@ -72,7 +79,7 @@ report() {
 		echo "== $asker"
 		"$levee" check --merge "$WORK"/gathered/*/results/$asker.json || true
 	done
-	cat "$results/floors"
+	cat "$results/radio" "$results/floors"
 	"$steps" table $height $end
 }
 
