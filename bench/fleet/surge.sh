@@ -24,7 +24,8 @@ zone() {
 	echo "$(((place - 1) * width))-$((place * width - 1))"
 }
 
-load() { "$steps" load "$1" $begin --for $((end - (begin > EPOCHSECONDS ? begin : EPOCHSECONDS)))s --seed "$RANDOM" --only "$1" "${@:2}" >"$results/$1.load" 2>"$WORK/$1.log"; }
+# load ASKER UNTIL FLAGS...
+load() { "$steps" load "$1" $begin --for $(($2 - (begin > EPOCHSECONDS ? begin : EPOCHSECONDS)))s --seed "$RANDOM" --only "$1" "${@:3}" >"$results/$1.load" 2>"$WORK/$1.log"; }
 
 # The floors end before a shard is lost. Every machine's clock is measured before and after them.
 # shellcheck disable=SC2046
@@ -39,16 +40,16 @@ play() {
 	if [ "$HOST" = "$CENTER" ]; then
 		"$steps" publish
 		measure_floors >"$results/floors" 2>&1 &
-		load center
+		load center $end
 		"$levee" radio --dir "$AUTHORITY" >"$results/radio" 2>&1 || true # the report shows the error
 		wait $!
 		return
 	fi
 	"$steps" up
 	if span=$(zone); then
-		# The crowd takes only the cores that the field and the staff leave.
-		(renice 19 "$BASHPID" >/dev/null && load viewers --subregions "$span") &
-		load staff --subregions "$span"
+		# The crowd takes only the cores that the field and the staff leave. Its unread answers take gigabytes, so it ends once it has left.
+		(renice 19 "$BASHPID" >/dev/null && GOMEMLIMIT=8GiB load viewers $((height + (end - height) / 7)) --subregions "$span") &
+		load staff $end --subregions "$span"
 		wait $!
 	fi
 }
