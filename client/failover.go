@@ -330,7 +330,7 @@ func (r *race) settle(o outcome) bool {
 		r.failures = append(r.failures, fmt.Errorf("%s: %w", o.server.base, o.err))
 	}
 	if o.server.shun(); overloaded(o.err) {
-		o.server.servedAt.Store(time.Now().UnixNano())
+		o.server.noteServed()
 	} else {
 		o.server.servedAt.Store(0)
 	}
@@ -483,7 +483,7 @@ func (c *Client) attempt(ctx context.Context, s *server, r request, p *progress)
 	}
 	if resp.StatusCode == http.StatusOK || resp.Header.Get(api.LabelHeader) != "" {
 		if resp.Header.Get(api.LabelHeader) != "" && resp.Header.Get(api.DegradedHeader) == "" {
-			s.servedAt.Store(time.Now().UnixNano())
+			s.noteServed()
 		}
 		return &Reply{Status: resp.StatusCode, Header: resp.Header, Body: whole.Bytes()}, nil
 	}

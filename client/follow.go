@@ -163,7 +163,9 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 			if !f.handLabel(ctx, e.Label, lateLabel-late) {
 				continue
 			}
-			overdue.labelled()
+			if overdue.labelled(); !e.Label.Degraded {
+				s.noteServed()
+			}
 		} else if !f.hand(ctx, arrival{event: e}) {
 			return context.Cause(ctx)
 		}

@@ -24,6 +24,12 @@ func (f *fleet) isAway(s *server, subregions []int) bool {
 	return len(subregions) > 0 && !slices.ContainsFunc(subregions, func(n int) bool { return n/f.shardSize == s.shard })
 }
 
+// homeIsOnlyBusy reports whether a server would pass a stream back to the one shard that it is about, though that serves this client.
+func (f *fleet) homeIsOnlyBusy(s *server, subregions []int) bool {
+	home := f.soleShard(subregions)
+	return home != noShard && s.shard != home && slices.ContainsFunc(f.servers, func(r *server) bool { return r.shard == home && r.onlyBusy() })
+}
+
 // awaitHome calls leave once the first server to try is not away, and has room, unless ctx ends first.
 func (f *follower) awaitHome(ctx context.Context, leave func()) {
 	for pause := awayStay + rand.N(awayStay); ; pause = recheckEvery {

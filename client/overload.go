@@ -105,7 +105,9 @@ func (r *race) afterBusyGateway() {
 	r.far, r.metBusyGateway = 0, true
 }
 
-// onlyBusy reports whether a server has just given a sound answer, or refused one for overload. Another shard would only pass a request back to it.
+func (s *server) noteServed() { s.servedAt.Store(time.Now().UnixNano()) }
+
+// onlyBusy reports whether a server has just given a sound answer or label, or refused one for overload. Another shard would only pass a request back to it.
 func (s *server) onlyBusy() bool {
 	return since(&s.servedAt) < recheckEvery
 }

@@ -211,7 +211,7 @@ func (f *follower) run(ctx context.Context) {
 			if kept != nil && s.shard != kept.shard || kept == nil && answered && i >= f.client.fleet.Load().near() {
 				continue
 			}
-			if f.passesOver(s, labelled) {
+			if f.passesOver(s, labelled) || f.client.fleet.Load().homeIsOnlyBusy(s, f.subregions) {
 				continue
 			}
 			f.failures++
@@ -225,9 +225,11 @@ func (f *follower) run(ctx context.Context) {
 				break
 			}
 			if overloaded(err) {
-				if pause = overloadPause; f.client.fleet.Load().soleShard(f.subregions) == s.shard && s.shard != noShard {
-					kept = s // another shard would only pass the stream back to this one
-				}
+				pause = overloadPause
+				s.noteServed()
+			}
+			if overloaded(err) && s.shard != noShard && f.client.fleet.Load().soleShard(f.subregions) == s.shard {
+				kept = s // another shard would only pass the stream back to this one
 			}
 			switch {
 			case errors.Is(err, errSevered):
