@@ -22,6 +22,7 @@ var (
 	ErrMemory  = &Refusal{true, "this client's unread answers fill its share of the server's memory"}
 	ErrBusy    = &Refusal{false, "the server has more requests than it can answer"}
 	ErrShort   = &Refusal{false, "the server is short of CPU, and keeps it for the readings"}
+	ErrCrowd   = &Refusal{false, "the server has so many streams that those on duty are kept waiting"}
 	ErrLeading = &Refusal{false, "the server probes storage for the other replicas, and leaves the queries to them"}
 	ErrBehind  = &Refusal{false, "the server has been cut off from storage, and leaves the queries to a replica"}
 	ErrFull    = &Refusal{false, "other clients' answers fill the server's memory"}

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,7 @@ const (
 
 // Shedder holds queries back while the process is short of CPU, before they have cost a probe, so that readings
 // get the CPU first. It lets a limited number begin after each sample of the lag. Those share their probes.
+// While a crowd keeps those on duty waiting, it does the same to the crowd, but leaves it firstLimit queries and rounds.
 //
 // It is a state machine that reads no clock, and is safe for concurrent use. The zero Shedder holds nothing back.
 type Shedder struct {
@@ -33,6 +35,7 @@ type Shedder struct {
 	// lags are the latest samples. Their median counts, so that a pause is no shortage.
 	lags  [5]time.Duration
 	lanes [lanes]throttle
+	duty  dutyWaits
 }
 
 // throttle is for the clients of one priority.
@@ -71,15 +74,26 @@ func (s *Shedder) Admit(who Client) (<-chan struct{}, error) {
 	return s.lanes[who.lane()].admit(who, restWait)
 }
 
-// AdmitStream refuses a new stream while those of its rank that stand are short of rounds.
+// AdmitStream refuses a new stream while those of its rank that stand are short of rounds, or keep those on duty waiting.
 func (s *Shedder) AdmitStream(who Client) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	who.Round = true
-	if rounds := &s.lanes[who.lane()]; rounds.limit > 0 && rounds.calm < roundsCalm {
+	rounds := &s.lanes[who.lane()]
+	if rounds.limit > 0 && rounds.calm < roundsCalm {
 		return ErrShort
 	}
+	if !who.Duty && s.duty.lately() && s.hasCrowd() && rounds.demand >= firstLimit {
+		return ErrCrowd
+	}
 	return nil
+}
+
+// NoteDuty takes how long a query on duty, which had its replies, has waited for a core.
+func (s *Shedder) NoteDuty(wait time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.duty.note(wait)
 }
 
 // Observe takes how long a message has just waited to be read, about 20 times a second.
@@ -91,10 +105,23 @@ func (s *Shedder) Observe(lag time.Duration) {
 	sorted := s.lags
 	slices.Sort(sorted[:])
 	short := min(lag, sorted[len(sorted)/2]) > mostLag
+	keptWaiting := s.duty.endSample() && s.hasCrowd()
 	for lane := range longWork { // which is never shed
-		t := &s.lanes[lane]
-		t.step(short && !slices.ContainsFunc(s.lanes[lane+1:longWork], t.outlasts))
+		switch t := &s.lanes[lane]; {
+		case short && !slices.ContainsFunc(s.lanes[lane+1:longWork], t.outlasts):
+			t.lower(1)
+		case keptWaiting && lane == otherQueries && t.demand > firstLimit:
+			t.lower(min(firstLimit, cmp.Or(t.limit, firstLimit)))
+		default:
+			t.raise()
+		}
 	}
+}
+
+// hasCrowd reports whether those on duty are too few to be the cause of their own waits.
+func (s *Shedder) hasCrowd() bool {
+	l := &s.lanes
+	return Outnumbered*(l[dutyRounds].demand+l[dutyQueries].demand) <= l[otherRounds].demand+l[otherQueries].demand
 }
 
 // outlasts reports whether a later lane has yet to give way, as it must first. It is always so for a crowd.
@@ -150,19 +177,35 @@ func (t *throttle) letOneBegin() {
 	}
 }
 
-// step halves the limit, or raises it slowly, since what has piled up during a shortage takes a while to clear.
-func (t *throttle) step(lower bool) {
-	t.demand, t.asked, t.calm = t.demand+(float64(t.asked)-t.demand)/16, 0, t.calm+1
-	switch needed := max(firstLimit, t.demand); {
-	case lower && (t.limit == 0 || t.limit > needed):
-		t.limit, t.calm = needed, 0
-	case lower:
-		t.limit, t.calm = max(1, t.limit/2), 0
+// lower halves the limit, but not to below a least one, and begins the next sample.
+func (t *throttle) lower(least float64) {
+	if needed := t.endSample(); t.limit == 0 || t.limit > needed {
+		t.limit = needed
+	} else {
+		t.limit = max(least, t.limit/2)
+	}
+	t.calm = 0
+	t.beginSample()
+}
+
+// raise does so slowly, since what has piled up during a shortage takes a while to clear.
+func (t *throttle) raise() {
+	switch needed := t.endSample(); {
 	case t.limit == 0 || t.calm >= calmSamples:
 		t.limit = 0
 	case t.limit < 2*needed:
 		t.limit += 0.25 + t.limit/40
 	}
+	t.beginSample()
+}
+
+// endSample returns the limit that would hold nothing back.
+func (t *throttle) endSample() (needed float64) {
+	t.demand, t.asked, t.calm = t.demand+(float64(t.asked)-t.demand)/16, 0, t.calm+1
+	return max(firstLimit, t.demand)
+}
+
+func (t *throttle) beginSample() {
 	for t.left = int(t.limit); t.left > 0 && len(t.lines) > 0; t.left-- {
 		t.letOneBegin()
 		t.calm = 0

@@ -12,6 +12,8 @@ type Turn struct {
 	wake   chan struct{}
 	// These are under the gate's lock. over is set once Wait no longer waits for wake.
 	queued, over bool
+	// readyAt is set before wake is closed.
+	readyAt time.Time
 }
 
 // Later returns a Turn. The permit must not be used again until its Wait has returned.
@@ -21,10 +23,11 @@ func (p *Permit) Later() *Turn { return &Turn{permit: p, wake: make(chan struct{
 // may hold a lock that probes need: if the gate is busy, the request queues by itself.
 func (t *Turn) Ready() {
 	p, g := t.permit, t.permit.gate
+	t.readyAt = time.Now()
 	if g.mu.TryLock() {
 		defer g.mu.Unlock()
 		if t.queued = !t.over && !p.hasCore && !p.cut; t.queued {
-			p.since, p.turn, p.yielded = time.Now(), t.wake, false
+			p.since, p.turn, p.yielded = t.readyAt, t.wake, false
 			p.lane.push(p)
 			g.dispatch()
 			return
@@ -50,3 +53,6 @@ func (t *Turn) Wait(ctx context.Context) error {
 	}
 	return p.endWait(ctx)
 }
+
+// Waited returns how long it has been since Ready. Wait must have succeeded.
+func (t *Turn) Waited() time.Duration { return time.Since(t.readyAt) }

@@ -105,6 +105,9 @@ func (s *Server) await(c *call, q query.Query) (*control.PendingQuery, error) {
 	if err := turn.Wait(c.Context()); err != nil {
 		return nil, err
 	}
+	if c.client.Duty {
+		s.shedder.NoteDuty(turn.Waited())
+	}
 	return pending, nil
 }
 
