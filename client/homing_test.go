@@ -92,7 +92,10 @@ func TestAStreamWaitsForItsOwnShardWhileThatServesOthers(t *testing.T) {
 		var streams sync.WaitGroup
 		for range 10 {
 			streams.Go(func() {
-				for range c.Events(ctx, api.StreamQuery{Query: api.Query{Subregions: []int{3}}}) { //nolint:revive // only where it goes counts
+				for _, err := range c.Events(ctx, api.StreamQuery{Query: api.Query{Subregions: []int{3}}}) {
+					if err != nil && !errors.Is(err, ErrNoLabel) {
+						t.Error(err)
+					}
 				}
 			})
 		}
