@@ -66,6 +66,9 @@ With 60% of readings late, a quarter of the work was reading changed periods aga
 
 The target is 0.05. Half of what is left is judging late windows again.
 
+At first every flood was judged so. That delays a new peak by up to 4 s, for no gain in a small flood, so it now begins at 20 flooded subregions of a shard.
+I noticed because two tests failed, whose draws it had moved. Both hold only on some seeds: of seeds 1 to 12, `TestReadingsThatAnAttackerDropsCountByTheirBand` passed on one before the change and none after it, and `TestADetourDrownsNobody/too_heavy` on ten and seven. They are unchanged.
+
 ## What else the redesign had lost
 
 | Promise | Now |

@@ -1,4 +1,4 @@
-// Package danger judges a subregion's readings by the Authority's rules. The control center asks it about each subregion every second, or every five where a flood has opened all its cells.
+// Package danger judges a subregion's readings by the Authority's rules. The control center asks it about each subregion every second, or every five where a wide flood has opened all its cells.
 //
 // Every verdict follows from the readings alone. A Tally counts one window by place, and is all that a rule about a
 // limit needs. Tallies keep those counts running as readings come and go, so a verdict's cost does not grow with a flood's age.

@@ -32,6 +32,8 @@ const (
 	readEachBeat = 400
 	// dueEvery is how many heartbeats apart a rule that has an alarm has its cells worked out.
 	dueEvery = 5
+	// With a danger in wideFlood of a shard's subregions, a rule that can open no cell is judged only then. With fewer, that would save little, and delay new peaks.
+	wideFlood = 20
 )
 
 type calm struct{ since, raised roster.Time }
@@ -51,7 +53,7 @@ func (j *dangerJudge) judgePresent(p present) {
 	}
 	for _, r := range gravestFirst(inForce) {
 		switch every, long := j.beatsApart(s, r), l; {
-		case every == 1 && (l.due || !j.canOpenNothing(s, r)):
+		case every == 1 && (l.due || j.flooded < wideFlood || !j.canOpenNothing(s, r)):
 			j.judge(j.where(l, r), r)
 		case every > 1 && j.longWindowDue(l, r, p.turns, every):
 			long.due = true
@@ -70,7 +72,7 @@ func (j *dangerJudge) judgePresent(p present) {
 }
 
 // canOpenNothing reports whether all of a subregion's cells are open at a rule's class and level, and no rule there is about to end.
-// Only their steps can then rise, and those wait for their turn. So a flood's late readings are read every few seconds, and not every second.
+// Only their steps can then rise, and those wait for their turn. So a wide flood's late readings are read every few seconds, and not every second.
 func (j *dangerJudge) canOpenNothing(s int, r *danger.Rule) bool {
 	open := j.openDanger(s)
 	return open != nil && len(j.briefOf(s).calmSince) == 0 && open.OpenCells(r.Class(), levelOf(r)).OpenAllAlong()

@@ -156,3 +156,37 @@ func TestABoilThatReturnsToAClosedCellAsksThoughItsReadingsComeLate(t *testing.T
 		t.Errorf("it asks %d times, and leaves %q open", asks, v.openCells())
 	}
 }
+
+// Each subregion's cells are all open at a warning, so only the rules for action are judged every second.
+func TestInAWideFloodAGraverRuleAsksAtOnceAndAHigherStepAtItsTurn(t *testing.T) {
+	t.Parallel()
+	v := newLevee(t, weather{kPa: level(50)}, 1, wideFlood)
+	v.setRules(floodRule("wet", api.LevelWarning), api.Rule{Name: "boil", Threshold: api.Threshold{Level: api.LevelAction, Above: new(400.0), Over: api.Duration(20 * time.Second)}})
+	flow := func(d time.Duration) {
+		for range d / time.Second {
+			v.second()
+			v.judge(func() time.Duration { return 0 })
+		}
+	}
+	v.kPa = level(95)
+	flow(time.Minute)
+	if j := v.briefed(); j.flooded != wideFlood || !j.canOpenNothing(2, j.standing(2)[0].rule) {
+		t.Fatalf("%d subregions are flooded", j.flooded)
+	}
+	step := func(level int) cell.Step {
+		highest := cell.Step(-1)
+		for _, step := range v.Sub.Alarms.Latest(api.Danger).OpenCells("pressure above", level).Open() {
+			highest = max(highest, step)
+		}
+		return highest
+	}
+	// A cell has a reading every 1.5 s, and three make a step.
+	v.kPa = level(250)
+	if flow(10 * time.Second); step(1) < 2 {
+		t.Errorf("the warning is at step %d", step(1))
+	}
+	v.kPa = level(500)
+	if flow(2 * time.Second); step(2) < 0 {
+		t.Error("nothing calls for action")
+	}
+}

@@ -25,6 +25,8 @@ type dangerJudge struct {
 	rules rulebook
 	// briefs has one for each followed subregion.
 	briefs []brief
+	// flooded counts those that had an open danger at the last briefing.
+	flooded int
 
 	// tallies are for the present and the recent past. A look further back has its own.
 	tallies *danger.Tallies
@@ -87,10 +89,14 @@ func (w *Watcher) briefJudge() {
 	j := w.danger.judge
 	w.danger.rules.follow()
 	j.rules = rulebook{editions: w.danger.rules.editions}
+	j.flooded = 0
 	for _, sub := range w.layout.Subregions {
 		b := j.briefOf(sub.Index)
 		if events := len(sub.Alarms.Events()); b.log == nil || b.events != events {
 			b.log, b.events, b.standing = sub.Alarms.Copy(), events, nil
+		}
+		if j.openDanger(sub.Index) != nil {
+			j.flooded++
 		}
 	}
 	for _, s := range w.danger.toBeJudged() {
