@@ -63,8 +63,9 @@ With 60% of readings late, a quarter of the work was reading changed periods aga
 | Before, in two runs | 0.060, 0.065, 0.063; 0.064, 0.059, 0.058 |
 | Such a rule has its turn every 5 s. This run shared its one core | 0.055, 0.055, 0.050 |
 | … and counts near a border stay on the stack, and steps are copied less. Beside the second run above | 0.043, 0.038, 0.043 |
+| The same, only in a wide flood, as it now is | 0.042, 0.050, 0.037 |
 
-The target is 0.05. Half of what is left is judging late windows again.
+The target is 0.05, which one of those six minutes just passed, at 0.0504. Half of what is left is judging late windows again.
 
 At first every flood was judged so. That delays a new peak by up to 4 s, for no gain in a small flood, so it now begins at 20 flooded subregions of a shard.
 I noticed because two tests failed, whose draws it had moved. Both hold only on some seeds: of seeds 1 to 12, `TestReadingsThatAnAttackerDropsCountByTheirBand` passed on one before the change and none after it, and `TestADetourDrownsNobody/too_heavy` on ten and seven. They are unchanged.
