@@ -1612,7 +1612,7 @@ components:
       required: &actionRequired [at, what, subject, by, comment]
       properties: &actionProperties
         at: {$ref: "#/components/schemas/Time"}
-        what: {type: string, enum: [ack, clear, retire, enroll, revoke, withdraw, rules, note, instruments, add-token, revoke-token, rotate-token, rekey, add-host, change-host, remove-host, move, settings, grow]}
+        what: {type: string, enum: [ack, clear, retire, enroll, revoke, withdraw, rules, note, instruments, add-token, revoke-token, rotate-token, rekey, replace-root, add-host, change-host, remove-host, move, settings, grow]}
         subject: {type: string}
         by: {type: string}
         comment: {type: string}

@@ -25,6 +25,8 @@ const (
 	VerbAddToken    = "add-token"
 	VerbRevokeToken = "revoke-token"
 	VerbRotateToken = "rotate-token"
+	// VerbReplaceRoot replaces the root, and ends every token.
+	VerbReplaceRoot = "replace-root"
 	// VerbRules replaces the danger rules, and VerbNote only adds to the log.
 	VerbRules = "rules"
 	VerbNote  = "note"

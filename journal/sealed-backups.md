@@ -53,9 +53,9 @@ One run each, on three cores of a busy machine, with `levee up calm --subregions
 Following the runbook with a real 0.6.0 failed at `levee restore authority hq-1 hq-2`: the upgrade had raised [the format](one-format.md) of `authority` too, and only the machines kept copies. The tests had passed because their old release is this one under another name.
 The authority's directory now gets a `before-upgrade` of its own just before the raise. Leaving it unraised instead would let 0.6.0 sign orders for a network that it misreads.
 
-## Replacing the root, which is not built
+## Replacing the root
 
-Old backups in the clear still rule their networks. The design that ends this:
+Old backups in the clear still rule their networks. This was the first sketch of how to end that, and [what was built](replacing-the-root.md) differs:
 
 1. A *succession key* is an Ed25519 key that is made offline. Its public half is pinned by hand on each machine, in a file that no share, revision, move or backup writes. So the root can neither set nor change it, or a thief would do so first.
 2. It signs one record, which names the next root and CA, the Authority's next signer, and a cut: the revisions and the heads of the logs that still count under the old ones. The highest number wins, and a machine that has it refuses the old root for good.

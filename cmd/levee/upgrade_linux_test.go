@@ -141,11 +141,11 @@ func (f fleet) requireRelease(name string) {
 }
 
 // requireEveryReading leaves no slot silent since an earlier answer began.
-func (f fleet) requireEveryReading(before *api.Answer) {
-	f.Helper()
+func (r running) requireEveryReading(before *api.Answer) {
+	r.Helper()
 	all := *before
 	all.Watermark = api.TimeOf(time.Now())
-	f.requireRowsOnce(&all, "every reading", func(a *api.Answer) bool { return a.Label == api.Complete && a.Watermark >= all.Watermark })
+	r.requireRowsOnce(&all, "every reading", func(a *api.Answer) bool { return a.Label == api.Complete && a.Watermark >= all.Watermark })
 }
 
 var fleetMachines, fleetHosts = []string{"hq 0 control,radio,sensors", "a 1 storage,control", "b 2 storage", "c 3 storage"}, []string{"hq", "a", "b", "c"}

@@ -51,6 +51,8 @@ func rootCommand() *cobra.Command {
 		actionsCommand,
 		tokensCommand,
 		rekeyCommand,
+		masterKeyCommand,
+		replaceRootCommand,
 		hostsCommand,
 		upgradeCommand,
 		growCommand,

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,6 +18,7 @@ import (
 	"example.com/levee/internal/ops/deploy"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/storage/salvage"
 )
 
@@ -66,7 +66,7 @@ Exit status: 0 all read, 3 written without what a damaged store hides, 1 error, 
 		err = salvage.Write(*out, first, func(w *salvage.Writer) error {
 			for _, store := range stores {
 				w.Batches, w.Segments = 0, 0
-				key := sync.OnceValues(func() (ed25519.PublicKey, error) { return deploy.AuthorityKeyIn(folderOf(store)) })
+				key := sync.OnceValues(func() (*keys.Public, error) { return deploy.AuthorityKeysIn(folderOf(store)) })
 				if err := cmp.Or(pebbledisk.Read(store, w.Add), pebbledisk.Hidden(store), pebbledisk.Torn(store), pebbledisk.OnceCut(store), salvageKept(store, key, keptDir, answers), deploy.CheckKeptRevisions(folderOf(store))); err != nil {
 					damage = errors.Join(damage, fmt.Errorf("%s could not all be read, so keep it, and salvage its neighbours too: %w", store, err))
 				}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +12,7 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/storage/salvage"
 )
 
@@ -32,7 +32,7 @@ func salvageBackup(cmd *cobra.Command, from, out string) error {
 	}
 	plan := saved.Directory.Plan
 	table := salvage.NewTable(file, plan, public)
-	authority := func() (ed25519.PublicKey, error) { return public.Authority, nil }
+	authority := func() (*keys.Public, error) { return public, nil }
 	keptDir, answers := out+".kept", map[string]bool{}
 	var damage error
 	for shard := 0; shard < plan.Shards() && err == nil; shard++ {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -12,19 +11,21 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/serve/proof"
 )
 
 // salvageKept writes a store's kept answers into dir, as 'levee actions --save' would, and adds their ids to written.
 // It asks for the Authority's key only if the store has any.
-func salvageKept(store string, key func() (ed25519.PublicKey, error), dir string, written map[string]bool) error {
+func salvageKept(store string, key func() (*keys.Public, error), dir string, written map[string]bool) error {
 	err := pebbledisk.Read(store, func(scan disk.Scanner) error {
 		return kept.Every(scan, func(r kept.Record) error {
-			authority, err := key()
-			if err == nil {
-				err = r.Check(authority)
-			}
+			public, err := key()
 			if err != nil {
+				return err
+			}
+			authority := r.SignerAmong(public.Authority, public.Former...)
+			if err := r.Check(authority); err != nil {
 				return err
 			}
 			action := r.Open().Action

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -52,7 +53,7 @@ but a kept answer has only its summary, and not the entries that were signed wit
 		if err != nil {
 			return err
 		}
-		found, err := findGiven(args, keyFile, public)
+		found, err := findGiven(args, keyFile, public.Signers())
 		if err != nil {
 			return err
 		}
@@ -87,7 +88,7 @@ but a kept answer has only its summary, and not the entries that were signed wit
 // verification is one run of the command.
 type verification struct {
 	cmd    *cobra.Command
-	public ed25519.PublicKey
+	public *keys.Public
 	secret *keys.Authority
 	// several has each outcome name its file.
 	asJSON, several bool
@@ -105,9 +106,10 @@ func (v *verification) check(path string) error {
 		return v.checkExport(path)
 	}
 	var outcome struct {
-		File     string `json:"file,omitempty"`
-		Verified bool   `json:"verified"`
-		Reason   string `json:"reason,omitempty"`
+		File       string   `json:"file,omitempty"`
+		Verified   bool     `json:"verified"`
+		Reason     string   `json:"reason,omitempty"`
+		CannotShow []string `json:"cannot_show,omitempty"`
 		*proof.Verdict
 		*proof.KeptVerdict
 	}
@@ -115,10 +117,15 @@ func (v *verification) check(path string) error {
 	if len(text) <= proof.MaxSize { // a longer one has been cut, and must stay too long
 		text = bytes.TrimPrefix(text, []byte("\ufeff")) // as some editors save it
 	}
-	if err == nil && proof.IsKept(text) {
-		outcome.KeptVerdict, err = verifyKept(path, text, v.public)
-	} else if err == nil {
-		outcome.Verdict, err = proof.Verify(text, v.public, v.secret)
+	if err == nil {
+		outcome.CannotShow, err = v.underAnySigner(func(signer ed25519.PublicKey) (err error) {
+			if proof.IsKept(text) {
+				outcome.KeptVerdict, err = verifyKept(path, text, signer)
+			} else {
+				outcome.Verdict, err = proof.Verify(text, signer, v.secret)
+			}
+			return err
+		})
 	}
 	if outcome.Verified = err == nil; err != nil {
 		outcome.Reason = plain(err.Error())
@@ -147,7 +154,28 @@ func (v *verification) check(path string) error {
 	} else {
 		printProven(out, outcome.Verdict)
 	}
+	v.printDoubts(outcome.CannotShow)
 	return nil
+}
+
+// underAnySigner checks a file with whichever of the Authority's keys it names, and returns what that leaves open.
+func (v *verification) underAnySigner(check func(signer ed25519.PublicKey) error) (doubts []string, err error) {
+	for _, signer := range slices.Backward(v.public.Signers()) {
+		if err = check(signer); err == nil {
+			return v.doubtsAbout(signer), nil
+		} else if !errors.Is(err, proof.ErrOtherKey) {
+			break
+		}
+	}
+	return nil, err
+}
+
+// doubtsAbout lists what a signature leaves open, by the key that made it.
+func (v *verification) doubtsAbout(signer ed25519.PublicKey) []string {
+	if signer.Equal(v.public.Authority) {
+		return nil
+	}
+	return []string{"that the Authority made it, and no thief: it is signed with a key from before the root was replaced"}
 }
 
 // maxKeyFile has room for the keys of the most storage nodes that a network can have.
@@ -164,7 +192,7 @@ func readUpTo(path string, limit int64) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(f, limit+1))
 }
 
-func readVerifyingKey(path string) (ed25519.PublicKey, *keys.Authority, error) {
+func readVerifyingKey(path string) (*keys.Public, *keys.Authority, error) {
 	text, err := readUpTo(path, maxKeyFile)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: name the cluster's directory with --dir, or its public.json with --key", err)
@@ -172,15 +200,16 @@ func readVerifyingKey(path string) (ed25519.PublicKey, *keys.Authority, error) {
 	var file struct {
 		keys.Public
 		Secret *keys.Secret `json:"secret"`
+		Seed   *keys.Secret `json:"seed"`
 	}
 	if err := json.Unmarshal(text, &file); err != nil || file.Secret == nil && len(file.Authority) != ed25519.PublicKeySize {
 		return nil, nil, fmt.Errorf("%s is not a cluster's public.json or authority.json", path)
 	}
 	if file.Secret == nil {
-		return file.Authority, nil, nil
+		return &file.Public, nil, nil
 	}
-	secret := &keys.Authority{Secret: *file.Secret}
-	return ed25519.PublicKey(secret.Signer()[ed25519.SeedSize:]), secret, nil
+	secret := &keys.Authority{Secret: *file.Secret, Seed: file.Seed, Former: file.Former}
+	return &keys.Public{Authority: secret.Key(), Former: secret.Former}, secret, nil
 }
 
 func printProven(out io.Writer, v *proof.Verdict) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/serve/export/manifest"
@@ -26,16 +27,22 @@ func (v *verification) printOutcome(outcome exportOutcome, err error) error {
 }
 
 func (v *verification) checkExport(dir string) error {
-	m, err := manifest.Verify(dir, v.public)
+	m, err := manifest.Verify(dir, v.public.Signers()...)
+	doubts := cannotShow(m)
+	if m != nil {
+		for _, p := range m.Pieces {
+			doubts = slices.Compact(append(doubts, v.doubtsAbout(p.Authority)...))
+		}
+	}
 	if v.asJSON {
-		return v.printOutcome(exportOutcome{File: dir, Manifest: m, CannotShow: cannotShow(m)}, err)
+		return v.printOutcome(exportOutcome{File: dir, Manifest: m, CannotShow: doubts}, err)
 	} else if err != nil {
 		return err
 	}
 	out := v.cmd.OutOrStdout()
 	fmt.Fprintf(out, "verified    the Authority signed every Parquet file in %s, and none is missing\n", plain(dir))
 	printExport(out, m)
-	v.printDoubts(cannotShow(m))
+	v.printDoubts(doubts)
 	return nil
 }
 
@@ -53,9 +60,10 @@ func cannotShow(m *api.Manifest) (doubts []string) {
 
 // checkPiece is for a folder with one piece, as mending sets them aside.
 func (v *verification) checkPiece(dir string) error {
-	p, err := manifest.VerifyPiece(dir, v.public)
+	p, err := manifest.VerifyPiece(dir, v.public.Signers()...)
 	var doubts []string
 	if err == nil {
+		doubts = v.doubtsAbout(p.Authority)
 		for _, name := range manifest.Lacking(dir, p) {
 			doubts = append(doubts, fmt.Sprintf("what %s had, which was signed with them and is not there", plain(name)))
 		}

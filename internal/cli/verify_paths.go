@@ -28,13 +28,13 @@ type treeWalk struct {
 	entered map[string]bool
 }
 
-func findGiven(args []string, keyFile string, key ed25519.PublicKey) (g given, _ error) {
+func findGiven(args []string, keyFile string, signers []ed25519.PublicKey) (g given, _ error) {
 	isKey := func(path string) bool {
 		if !slices.Contains([]string{"public.json", "authority.json", filepath.Base(keyFile)}, filepath.Base(path)) {
 			return false
 		}
 		other, _, err := readVerifyingKey(path)
-		return err == nil && key.Equal(other)
+		return err == nil && slices.ContainsFunc(signers, func(key ed25519.PublicKey) bool { return key.Equal(other.Authority) })
 	}
 	for _, arg := range args {
 		before, walk := len(g.signed), treeWalk{&g, isKey, map[string]bool{}}

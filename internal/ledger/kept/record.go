@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 
 	"example.com/levee/api"
@@ -76,6 +77,8 @@ type Record struct {
 type Signer struct {
 	Key     ed25519.PrivateKey
 	Control int
+	// Former has the keys that signed before the root was last replaced.
+	Former []ed25519.PublicKey
 }
 
 func (s Signer) head(o Order, taken api.Time) Head {
@@ -135,9 +138,9 @@ func packAndDescribe(a *api.Answer, k *api.Kept) (body []byte, err error) {
 }
 
 // Check must have passed any record that comes from another process or from a file.
-func (r Record) Check(authority ed25519.PublicKey) error {
+func (r Record) Check(authority ed25519.PublicKey, former ...ed25519.PublicKey) error {
 	var h Head
-	if !r.Head.By(authority) || r.Head.Peek(kind, &h) != nil {
+	if !r.Head.By(r.SignerAmong(authority, former...)) || r.Head.Peek(kind, &h) != nil {
 		return errors.New("the Authority's signature does not match: the signed statement was changed")
 	}
 	if sum := sha256.Sum256(r.Body); len(r.Body) > 0 && !bytes.Equal(sum[:], h.Body) {
@@ -145,6 +148,14 @@ func (r Record) Check(authority ed25519.PublicKey) error {
 	}
 	_, err := TimeOf(h.Kept.ID)
 	return err
+}
+
+// SignerAmong returns the former key of the Authority that signed the record, or else the present one.
+func (r Record) SignerAmong(authority ed25519.PublicKey, former ...ed25519.PublicKey) ed25519.PublicKey {
+	if i := slices.IndexFunc(former, r.Head.By); i >= 0 {
+		return former[i]
+	}
+	return authority
 }
 
 // Open returns the head of a checked record, with the state that fits what there is of it.

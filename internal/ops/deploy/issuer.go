@@ -23,6 +23,9 @@ type issuer struct {
 
 // issuer refuses damaged revisions, since it would then hand out keys that have been replaced.
 func (d *Directory) issuer() (issuer, error) {
+	if exists(d.File(newRootFile)) {
+		return issuer{}, errors.New("the root was being replaced here: give 'levee replace-root' again")
+	}
 	var damage error
 	i, err := d.issuerTelling(func(err error) { damage = err })
 	return i, errors.Join(err, damage)
@@ -42,13 +45,17 @@ func (d *Directory) issuerTelling(trouble func(error)) (issuer, error) {
 }
 
 func (d *Directory) newIssuer(authority keys.Authority, o Operator, trouble func(error)) (i issuer, err error) {
-	i = issuer{authority: authority, operator: o, root: keys.RootOf([]byte(o.CA.Key))}
-	if all := (roster.Span{Last: d.Plan.Subregions() - 1}); d.manifest.RootKeys {
+	i = issuer{authority: authority, operator: o, root: o.root()}
+	switch all := (roster.Span{Last: d.Plan.Subregions() - 1}); {
+	case o.First != nil:
+		i.public = o.public(authority).Under(d.Plan)
+	case d.manifest.RootKeys:
 		i.public = i.root.Public(authority, all)
-	} else {
+	default:
 		i.public = authority.Public(all)
 	}
-	i.book, err = openBook(d.File(revisionsFile), transport.Identity(o.CA), authority.Key(), trouble)
+	signers, err := signersOf(transport.Identity(o.CA), authority.Key(), authority.Former)
+	i.book = openBook(d.File(revisionsFile), signers, trouble)
 	return i, err
 }
 
@@ -73,7 +80,7 @@ func (d *Directory) FirstKeys() (all []keys.Storage, _ *keys.Public, err error) 
 }
 
 func (d *Directory) storageKeys(from issuer, n, generation int) keys.Storage {
-	if generation == 0 && !d.manifest.RootKeys {
+	if generation == 0 && !d.manifest.RootKeys && from.operator.First == nil {
 		return from.authority.Storage(n)
 	}
 	return from.root.Storage(from.authority, d.Plan, n, generation)
@@ -94,7 +101,7 @@ func (d *Directory) keysOf(who message.Addr, from issuer) (k Keys, err error) {
 	switch who.Role {
 	case message.Storage:
 		k.Storage, k.Revisions = new(d.storageKeys(from, who.Index, state.Rekeys(who.Process()))), state.Signed()
-		k.Public = &keys.Public{Authority: from.public.Authority, Storage: map[int]ed25519.PublicKey{}}
+		k.Public = &keys.Public{Authority: from.public.Authority, Former: from.public.Former, Storage: map[int]ed25519.PublicKey{}}
 		for n := range d.Plan.Widen(d.Served(who), 2*roster.StorageReach).All {
 			k.Public.Storage[n] = from.public.Storage[n]
 		}

@@ -3,7 +3,6 @@ package deploy
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,15 +14,17 @@ import (
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/platform/disk/pebbledisk"
 	"example.com/levee/internal/platform/files"
+	"example.com/levee/internal/proto/keys"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/serve/keeper"
 )
 
 // Storage holds only the summaries of kept answers, so a control store may have the last copy of their entries.
 // None is deleted or overwritten until its process has stopped, and a running one has all its answers on disk.
 
-// AuthorityKeyIn returns the key that checks the kept answers in a control process's folder.
-func AuthorityKeyIn(folder string) (ed25519.PublicKey, error) {
+// AuthorityKeysIn returns those that check the kept answers in a control process's folder.
+func AuthorityKeysIn(folder string) (*keys.Public, error) {
 	var k Keys
 	path := filepath.Join(folder, keysFile)
 	if err := files.ReadChecked(path, &k); err != nil {
@@ -32,7 +33,7 @@ func AuthorityKeyIn(folder string) (ed25519.PublicKey, error) {
 	if k.Authority == nil {
 		return nil, fmt.Errorf("%s is damaged: a key is missing", path)
 	}
-	return k.Authority.Key(), nil
+	return k.Authority.Public(roster.Span{Last: -1}), nil
 }
 
 // ReadKept answers a request from the store that a control process has left behind here.

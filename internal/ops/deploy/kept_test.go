@@ -16,7 +16,7 @@ func TestKeptAnswersCanBeCheckedWithTheKeysOfTheFirstRelease(t *testing.T) {
 	if err := errors.Join(err, files.RewriteChecked(d.FileOf(who, keysFile), k)); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := AuthorityKeyIn(d.File(ProcessDir(who))); !want.Equal(got) {
+	if got, err := AuthorityKeysIn(d.File(ProcessDir(who))); err != nil || !want.Equal(got.Authority) {
 		t.Errorf("it finds another key: %v", err)
 	}
 }

@@ -66,7 +66,10 @@ func (c *HostChange) stillDialled() (names []string) {
 // Line is a net.Listener for the calls that a switchboard puts through to this machine. It keeps a line open
 // while Accept is being called, if the machine only dials. The calls have yet to have their TLS handshake.
 type Line struct {
-	dir    *Directory
+	dir *Directory
+	// own reads the certificate that the machine shows, and nameOf returns the one that a switchboard must.
+	own    func() (transport.Identity, error)
+	nameOf func(host string) string
 	ctx    context.Context
 	cancel context.CancelFunc
 
@@ -76,9 +79,21 @@ type Line struct {
 	leave context.CancelFunc
 }
 
-// Line returns the line of the machine whose share this is.
+// Line returns the line on which the root calls the machine whose share this is.
 func (d *Directory) Line(ctx context.Context) *Line {
-	l := &Line{dir: d, leave: func() {}}
+	return d.newLine(ctx, d.readMachine, machineName)
+}
+
+// PinnedLine returns the one on which the master key's holder does. It is open only while the machine has a pin.
+func (d *Directory) PinnedLine(ctx context.Context) *Line { return d.newLine(ctx, d.readPin, pinName) }
+
+func (d *Directory) readMachine() (own transport.Identity, err error) {
+	err = files.ReadChecked(d.File(machineFile), &own)
+	return own, err
+}
+
+func (d *Directory) newLine(ctx context.Context, own func() (transport.Identity, error), nameOf func(string) string) *Line {
+	l := &Line{dir: d, own: own, nameOf: nameOf, leave: func() {}}
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l
 }
@@ -145,11 +160,11 @@ func (l *Line) await(ctx context.Context, at Host) (net.Conn, error) {
 }
 
 func (l *Line) open(ctx context.Context, at Host) (net.Conn, error) {
-	var own transport.Identity
-	if err := files.ReadChecked(l.dir.File(machineFile), &own); err != nil {
+	own, err := l.own()
+	if err != nil {
 		return nil, err
 	}
-	config, err := own.Calling(machineName(at.Name), 0) // a call proves itself, whoever puts it through
+	config, err := own.Calling(l.nameOf(at.Name), 0) // a call proves itself, whoever puts it through
 	if err != nil {
 		return nil, err
 	}

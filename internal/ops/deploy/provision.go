@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -45,17 +46,31 @@ type Keys struct {
 
 // emptyBook is for a storage or control process.
 func (k Keys) emptyBook() *revision.Book {
-	root, _ := k.Identity.CAKey() // without it, no revision of the root's is genuine
+	signers, _ := k.signers() // without the CA's key, no revision of the root's is genuine
+	return revision.NewBook(signers)
+}
+
+// signers is for a storage node, a control process or a gateway.
+func (k Keys) signers() (revision.Signers, error) {
 	if k.Authority != nil {
-		return revision.NewBook(revision.Signers{Root: root, Authority: k.Authority.Key()})
+		return signersOf(k.Identity, k.Authority.Key(), k.Authority.Former)
 	}
-	return revision.NewBook(revision.Signers{Root: root, Authority: k.Public.Authority})
+	return signersOf(k.Identity, k.Public.Authority, k.Public.Former)
 }
 
 // Operator is operator.json: the secrets that no process is given.
 type Operator struct {
 	CA     transport.CA `json:"ca"`
 	Access Access       `json:"access"`
+	// First has the storage nodes' first keys once the root has been replaced, since those followed from an earlier one.
+	First map[int]ed25519.PublicKey `json:"first,omitempty"`
+}
+
+func (o Operator) root() keys.Root { return keys.RootOf([]byte(o.CA.Key)) }
+
+// public is for a root that has replaced another.
+func (o Operator) public(a keys.Authority) *keys.Public {
+	return &keys.Public{Authority: a.Key(), Former: a.Former, Storage: o.First}
 }
 
 // Operator reads the secrets, which no machine's share holds.

@@ -23,14 +23,11 @@ func (d *Directory) RevisionsOf(who message.Addr) string { return d.FileOf(who, 
 // openBook reads the revisions kept at path, and has later ones saved there. If the file is damaged or
 // cannot be written, it calls trouble and the book still works: lost revisions are learnt again from
 // peers, and unsaved ones are not confirmed.
-func openBook(path string, id transport.Identity, authority ed25519.PublicKey, trouble func(error)) (*revision.Book, error) {
-	root, err := id.CAKey()
-	if err != nil {
-		return nil, err
-	}
-	book := revision.NewBook(revision.Signers{Root: root, Authority: authority})
+func openBook(path string, signers revision.Signers, trouble func(error)) *revision.Book {
+	book := revision.NewBook(signers)
 	var kept []revision.Signed
-	if err = files.ReadJSON(path, &kept); err == nil {
+	err := files.ReadJSON(path, &kept)
+	if err == nil {
 		err = book.Adopt(kept...)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -44,7 +41,13 @@ func openBook(path string, id transport.Identity, authority ed25519.PublicKey, t
 		}
 		return err
 	})
-	return book, nil
+	return book
+}
+
+// signersOf takes a certificate of the network's CA, and the Authority's present and former signers.
+func signersOf(id transport.Identity, authority ed25519.PublicKey, former []ed25519.PublicKey) (revision.Signers, error) {
+	root, err := id.CAKey()
+	return revision.Signers{Root: root, Authority: authority, RootNumber: len(former)}, err
 }
 
 // addKept adds the revisions in another book's folder. It ignores a damaged file, which that book's owner will replace.
@@ -52,10 +55,12 @@ func addKept(book *revision.Book, folder string) { _ = book.Adopt(KeptRevisions(
 
 // OpenBook reads the revisions that a process has kept, and any that the root in
 // the same directory has signed while the process was stopped.
-func (d *Directory) OpenBook(who message.Addr, id transport.Identity, authority ed25519.PublicKey, trouble func(error)) (*revision.Book, error) {
-	book, err := openBook(d.FileOf(who, revisionsFile), id, authority, trouble)
-	if err == nil {
-		addKept(book, d.Path)
+func (d *Directory) OpenBook(who message.Addr, k Keys, trouble func(error)) (*revision.Book, error) {
+	signers, err := k.signers()
+	if err != nil {
+		return nil, err
 	}
-	return book, err
+	book := openBook(d.FileOf(who, revisionsFile), signers, trouble)
+	addKept(book, d.Path)
+	return book, nil
 }

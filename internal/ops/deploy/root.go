@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -59,7 +60,11 @@ func (d *Directory) OpenRoot() (r *Root, err error) {
 	if err != nil {
 		return nil, err
 	}
+	replaced := false
 	if err = syscall.Flock(int(r.lock.Fd()), syscall.LOCK_EX); err == nil {
+		replaced, err = r.spreadNewRoot()
+	}
+	if err == nil {
 		r.issuer, err = d.issuerTelling(func(err error) { r.unsaved = err })
 	}
 	if err = errors.Join(err, r.unsaved); err == nil {
@@ -69,6 +74,9 @@ func (d *Directory) OpenRoot() (r *Root, err error) {
 		info := d.BlankInfo().Under(r.Plan, r.ControlURLs(), r.GatewayURLs()) // no supervisor writes it again
 		info.Access = r.issuer.operator.Access
 		err = files.WriteJSON(d.File(InfoFile), info)
+	}
+	if err == nil && replaced {
+		err = r.finishNewRoot()
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
@@ -217,8 +225,10 @@ func (r *Root) Revise(action *api.Action, change revision.Change) error {
 	return errors.Join(r.updatePlacement(), r.updateAccess())
 }
 
-func (r *Root) key() (crypto.Signer, error) {
-	pair, err := transport.Identity(r.issuer.operator.CA).KeyPair()
+func (r *Root) key() (crypto.Signer, error) { return privateKeyOf(r.issuer.operator.CA) }
+
+func privateKeyOf(ca transport.CA) (crypto.Signer, error) {
+	pair, err := transport.Identity(ca).KeyPair()
 	if err != nil {
 		return nil, err
 	}
@@ -333,7 +343,7 @@ func (r *Root) generations() (byPlace []int) {
 func (r *Root) updateShare(who message.Addr, access Access) error {
 	var k Keys
 	path := filepath.Join(r.HomeOf(who), ProcessDir(who), keysFile)
-	if files.ReadChecked(path, &k) != nil || k.Generation < r.State().Generation(who.Process()) {
+	if files.ReadChecked(path, &k) != nil || k.Generation < r.State().Generation(who.Process()) || k.Identity.CA != r.issuer.operator.CA.Certificate {
 		return nil //nolint:nilerr // a share that is made again has the new tokens
 	}
 	k.Access, k.Revisions = &access, r.State().Signed()
@@ -344,6 +354,9 @@ func (r *Root) updateShare(who message.Addr, access Access) error {
 func updateInfo(dir string, access Access) error {
 	return editInfo(dir, func(info *Info) {
 		info.Token, info.ViewerToken, info.Generations, info.Era = access.Token, access.ViewerToken, access.Generations, access.Era
+		if !strings.Contains(info.CA, access.CA) { // the root has been replaced
+			info.CA = access.CA
+		}
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -79,7 +80,23 @@ func (r remote) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 
 func (r remote) dialDirectly(ctx context.Context, config *tls.Config) (net.Conn, error) {
 	socket := &net.Dialer{Timeout: reachTimeout, KeepAliveConfig: duringCalls, Control: dial.GiveUpAfter(cutTimeout)}
-	return dialInTurn(ctx, socket, config, r.addresses)
+	conn, err := dialInTurn(ctx, socket, config, r.addresses)
+	return conn, explainHandshake(config, err)
+}
+
+// explainHandshake says what it means for the operator that a machine has shown the wrong certificate, or none.
+func explainHandshake(config *tls.Config, err error) error {
+	_, foreign := errors.AsType[x509.UnknownAuthorityError](err)
+	alert, _ := errors.AsType[*net.OpError](err)
+	switch byMaster := isPinName(config.ServerName); {
+	case foreign && byMaster:
+		return errors.New("its pin is from another master key")
+	case foreign:
+		return errors.New("it has another root than this directory")
+	case byMaster && alert != nil && alert.Op == "remote error":
+		return errors.New("it has no pin of its own that it can read")
+	}
+	return err
 }
 
 var errNoLine = errors.New("it has no line open there that works")
@@ -98,7 +115,7 @@ func (r remote) dialThrough(ctx context.Context, switchboard remote) (net.Conn, 
 		if _, err := io.WriteString(outer, r.name+"\n"); err != nil || awaitRing(outer) != nil {
 			return errNoLine
 		}
-		return conn.HandshakeContext(ctx)
+		return explainHandshake(r.tls, conn.HandshakeContext(ctx))
 	})
 }
 

@@ -35,11 +35,11 @@ var stored = struct{ top, process map[string]Kind }{
 		ManifestFile: Defining, ScenarioFile: Defining, revisionsFile: Defining, InfoFile: Defining,
 		publicFile: Defining, authorityFile: Defining, operatorFile: Defining, machineFile: Defining,
 		WebhookFile: Defining, "webhook-order.json": Defining, uncheckedFile: Defining, disturbedFile: Defining,
-		RecoveryFile: Defining,
+		RecoveryFile: Defining, owedMachinesFile: Defining,
 
 		lockFile: Passing, rootLockFile: Passing, fillingFile: Passing, restoringDir: Passing, sharesDir: Passing,
 		FallbackDir + "*": Passing, fallbackMarkFile: Passing, truthDir: Passing, "load": Passing,
-		RecoveryKeyFile: Passing, "waking-*.lock": Passing,
+		RecoveryKeyFile: Passing, "waking-*.lock": Passing, PinFile: Passing, newRootFile: Passing, newShareFile: Passing, takenFile: Passing,
 
 		// What 0.4.0 had of a lost network, until it is imported.
 		oldSalvageFiles: Defining, "lost-network": Passing,

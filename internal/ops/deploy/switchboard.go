@@ -73,6 +73,15 @@ func (d *Directory) proveSwitchboard(hello *tls.ClientHelloInfo) (*tls.Config, e
 	return own.AdmittingServers(lineProtocol)
 }
 
+// jackName returns that of a machine's jack, for a connection that opens a line or calls one. Pins have jacks
+// of their own, so that whoever has the root can neither take the master key's calls nor displace their lines.
+func jackName(conn *tls.Conn, host string) string {
+	if isPinName(conn.ConnectionState().ServerName) {
+		return pinName(host)
+	}
+	return machineName(host)
+}
+
 // jackFor needs the lock.
 func (s *Switchboard) jackFor(name string) *jack {
 	if s.jacks == nil {
@@ -97,7 +106,7 @@ func (s *Switchboard) hold(ctx context.Context, conn *tls.Conn) {
 func (s *Switchboard) plugIn(l line) bool {
 	names, generation := transport.ServerShown(l.ConnectionState())
 	// Only a machine's own certificate has just one name.
-	if len(names) != 1 || !strings.HasSuffix(names[0], machineName("")) {
+	if len(names) != 1 || !strings.HasSuffix(names[0], jackName(l.Conn, "")) {
 		return false
 	}
 	s.mu.Lock()
@@ -124,7 +133,7 @@ func (s *Switchboard) putThrough(ctx context.Context, caller *tls.Conn) {
 		return
 	}
 	s.mu.Lock()
-	j := s.jackFor(machineName(strings.TrimSpace(string(host))))
+	j := s.jackFor(jackName(caller, strings.TrimSpace(string(host))))
 	s.mu.Unlock()
 	// The caller says no more until it has the ring, so a read that ends sooner means that it has gone.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // the server closes the caller when it stops

@@ -59,7 +59,7 @@ func (d *Directory) Install(u Update) (rekeyed []message.Addr, err error) {
 		}
 		rekeyed = append(rekeyed, who)
 	}
-	if own := new(transport.Identity); d.Spread() && (files.ReadChecked(d.File(machineFile), own) != nil || own.Generation() < u.Machine.Generation()) {
+	if own := new(transport.Identity); d.Spread() && (files.ReadChecked(d.File(machineFile), own) != nil || own.Generation() < u.Machine.Generation() || own.CA != u.Machine.CA) {
 		err = files.RewriteChecked(d.File(machineFile), u.Machine)
 	}
 	// Only a control machine's scenario has the webhook's URL.
@@ -105,8 +105,11 @@ func (k Keys) ofControl() bool {
 	return err == nil && who.Role == message.Control
 }
 
-// replaces reports whether the keys are of a later generation, for another address, or for a roster that has grown.
+// replaces reports whether the keys are under another root, of a later generation, for another address, or for a roster that has grown.
 func (k Keys) replaces(held Keys) bool {
+	if k.Identity.CA != held.Identity.CA {
+		return true
+	}
 	if k.Generation != held.Generation {
 		return k.Generation > held.Generation
 	}
@@ -210,8 +213,11 @@ func (w shareWriter) refreshShare(host string) error {
 	}))
 }
 
-// ProveMachine shows the certificate that the caller asks for: a process's, or else the machine's own.
+// ProveMachine shows the certificate that the caller asks for: its pin, a process's, or else the machine's own.
 func (d *Directory) ProveMachine(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+	if isPinName(hello.ServerName) {
+		return d.provePin(hello)
+	}
 	if slices.Contains(hello.SupportedProtos, lineProtocol) {
 		return d.proveSwitchboard(hello)
 	}

@@ -39,6 +39,9 @@ type Upgrade struct {
 // owedDir keeps Upgrade.owed until the upgrade has ended, since a command that is given again finds what the first has broken down to begin with.
 const owedDir = "upgrade"
 
+// onlyMachine names that of a network which has no list of them.
+const onlyMachine = "this machine"
+
 // errNoStart means that a machine has tried the program, in vain.
 var errNoStart = errors.New("could not run it")
 
@@ -59,7 +62,7 @@ func (u *Upgrade) withHosts(ctx context.Context, do func([]Host) error) error {
 		return err
 	}
 	if !u.network.Spread() {
-		return do([]Host{{Name: "this machine"}})
+		return do([]Host{{Name: onlyMachine}})
 	}
 	u.switchboards = u.network.dialled()
 	return do(u.network.Hosts())

@@ -35,6 +35,8 @@ type MachineState struct {
 	Running        []message.Addr
 	// Failure is why the last order left it with this program.
 	Failure string
+	// NewShare says that one under a new root waits for the next start.
+	NewShare bool `json:",omitempty"`
 }
 
 // UpgradeOrder names the program to run: the installed one or, with Back, the fallback's.

@@ -19,7 +19,7 @@
 //     had saved up.
 //   - !stamp: the store's era, and whether it is a copy for practice, as JSON. A store of 0.4.0 or earlier takes the
 //     era of its folder's revisions.
-//   - Era: control only: the last era in which the store was opened.
+//   - Era, Root number: control only: the last era in which the store was opened; the last root, unless that was the first.
 //   - Ahead: control only: what was unsealed at the upgrade from a release whose horizons did not name reports dated
 //     ahead.
 //   - P, Y, D, Z, C, F, N: control only: ledger pages, carried digests, the periods that have those and the end of

@@ -27,6 +27,9 @@ func (s Secret) signer() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(s[:]
 // Authority is the control center's secret.
 type Authority struct {
 	Secret Secret `json:"secret"`
+	// Seed and Former are set once the root has been replaced: see Replaced.
+	Seed   *Secret             `json:"seed,omitempty"`
+	Former []ed25519.PublicKey `json:"former,omitempty"`
 	cache  *cache
 }
 
@@ -71,6 +74,8 @@ type Storage struct {
 // that its holder deals with.
 type Public struct {
 	Authority ed25519.PublicKey `json:"authority"`
+	// Former has the keys that signed for the Authority before its root was last replaced.
+	Former []ed25519.PublicKey `json:"former,omitempty"`
 	// Storage has each node's first key. Later, if set, gives those that it has had since, oldest first.
 	Storage map[int]ed25519.PublicKey          `json:"storage"`
 	Later   func(node int) []ed25519.PublicKey `json:"-"`
@@ -102,7 +107,7 @@ func (p Public) Under(plan *roster.Plan) *Public {
 func (a Authority) Key() ed25519.PublicKey { return publicOf(a.Signer()) }
 
 // Signer returns the key that signs the control center's records and answers.
-func (a Authority) Signer() ed25519.PrivateKey { return a.Secret.derive("authority", 0).signer() }
+func (a Authority) Signer() ed25519.PrivateKey { return a.Present().derive("authority", 0).signer() }
 
 // Storage returns the first keys of storage node n in a network of format 1,
 // whose signing keys did not come from the Root.
@@ -155,7 +160,7 @@ func (a Authority) Public(nodes roster.Span) *Public {
 }
 
 func (a Authority) publicWith(nodes roster.Span, signer func(n int) ed25519.PrivateKey) *Public {
-	p := &Public{Authority: a.Key(), Storage: map[int]ed25519.PublicKey{}}
+	p := &Public{Authority: a.Key(), Former: a.Former, Storage: map[int]ed25519.PublicKey{}}
 	for n := range nodes.All {
 		p.Storage[n] = publicOf(signer(n))
 	}

@@ -30,12 +30,13 @@ type Notices struct {
 
 // Notices signs some steps of growth, from the first on.
 func (a Authority) Notices(steps []roster.Growth) *Notices {
-	n := &Notices{Authority: a.Key()}
+	signer := a.firstSigner()
+	n := &Notices{Authority: publicOf(signer)}
 	for i, g := range steps {
 		if g.Break {
 			g.Subregions = -g.Subregions
 		}
-		n.Signed = append(n.Signed, codec.Sign(a.Signer(), noticeKind, notice{Step: i, Subregions: g.Subregions, Sensors: g.Sensors, Spares: g.Spares, From: g.From}))
+		n.Signed = append(n.Signed, codec.Sign(signer, noticeKind, notice{Step: i, Subregions: g.Subregions, Sensors: g.Sensors, Spares: g.Spares, From: g.From}))
 	}
 	return n
 }

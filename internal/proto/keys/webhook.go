@@ -11,9 +11,9 @@ import (
 // Webhook returns the secret that signs the events of a district's webhook, or of the network's for no district,
 // in the form that Standard Webhooks gives it. A receiver that holds it can derive no other key.
 func (a Authority) Webhook(of roster.DistrictID) string {
-	secret := a.Secret.derive("webhook", 0)
+	secret := a.Present().derive("webhook", 0)
 	if !of.None() {
-		secret = a.Secret.derive("district's webhook", of.Since).derive(of.Name, 0)
+		secret = a.Present().derive("district's webhook", of.Since).derive(of.Name, 0)
 	}
 	return "whsec_" + base64.StdEncoding.EncodeToString(secret[:])
 }

@@ -161,7 +161,10 @@ func (s *State) Sign(key crypto.Signer, action *api.Action, change Change) (Sign
 	if change.By != nil && !s.good(*change.By) {
 		return Signed{}, ErrEnded
 	}
-	r := Revision{Number: min(s.Number+1, maxNumber), Action: action, Change: change, Era: s.Era}
+	r := Revision{Number: min(s.Number+1, maxNumber), Action: action, Change: change, Era: s.Era, RootNumber: s.RootNumber}
+	if change.Replacement != nil {
+		r.RootNumber = change.Replacement.RootNumber
+	}
 	if r.Until = s.until(&r); change.Rules != nil {
 		r.Change.Rules = s.ranked(*change.Rules, r.action())
 	}

@@ -55,13 +55,16 @@ type Change struct {
 
 	Standby *Standby `cbor:"40,keyasint,omitempty"`
 
+	// Replacement comes with a Rotate of both built-in tokens.
+	Replacement *Replacement `cbor:"50,keyasint,omitempty"`
+
 	// By is the token that asked for it, if one did.
 	By *Bearer `cbor:"9,keyasint,omitempty"`
 }
 
 func (c *Change) needsRoot() bool {
 	return c.Rekey != nil || c.Rotate != nil || c.Place != nil || c.Restore != nil || c.Amend != nil ||
-		c.Claim != nil || c.Turn != nil || c.Settle != nil || c.Keyless != nil || c.BackupDate != nil
+		c.Claim != nil || c.Turn != nil || c.Settle != nil || c.Keyless != nil || c.BackupDate != nil || c.Replacement != nil
 }
 
 // Process names a storage node or a control process.

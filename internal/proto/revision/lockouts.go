@@ -17,7 +17,7 @@ func (c *Change) Lockouts() map[string]int {
 func (s *State) Collides(name string, generation int) bool {
 	found := 0
 	for _, e := range s.standing {
-		if e.Change.Lockouts()[name] == generation {
+		if e.RootNumber == s.RootNumber && e.Change.Lockouts()[name] == generation {
 			found++
 		}
 	}

@@ -71,7 +71,7 @@ func (s *State) Len() int { return len(s.entries) }
 // Bearing stands for the revisions that say what the logs mean: all but those about tokens, rules and machines.
 func (s *State) Bearing() (sum uint64) {
 	for i := range s.entries {
-		if e, c := &s.entries[i], &s.entries[i].Change; c.RevokeSensor != nil || c.Rekey != nil || c.Pin != nil || c.Amend != nil || c.Restore != nil {
+		if e, c := &s.entries[i], &s.entries[i].Change; c.RevokeSensor != nil || c.Rekey != nil || c.Pin != nil || c.Amend != nil || c.Restore != nil || c.Replacement != nil {
 			sum += binary.BigEndian.Uint64(e.id[:])
 		}
 	}

@@ -26,6 +26,8 @@ type Revision struct {
 	Era Era `cbor:"4,keyasint,omitempty"`
 	// Until is set if it ends a token. What that asked for later is void.
 	Until api.Time `cbor:"5,keyasint,omitempty"`
+	// RootNumber is that of the root under which it was made, or which it brings in.
+	RootNumber int `cbor:"6,keyasint,omitempty"`
 }
 
 // action returns its entry in the operator log, or else a blank one, with its true number.
@@ -58,6 +60,9 @@ type Signers struct {
 	// Authority is the control center's. It may not change who belongs to the
 	// network, so that a captured control machine can be locked out.
 	Authority ed25519.PublicKey
+	// RootNumber counts the Authority's former signers, and so rises with each replacement of the root.
+	// No revision may name a higher one, or a thief could make a token for the next root.
+	RootNumber int
 }
 
 // message keeps a signature from passing for any other that these keys make.
@@ -67,12 +72,14 @@ func message(body []byte) []byte {
 }
 
 // sign takes the root's key or the Authority's. Both sign without randomness.
-func sign(key crypto.Signer, r Revision) (s Signed, err error) {
+func sign(key crypto.Signer, r Revision) (Signed, error) { return signBody(key, codec.Encode(r)) }
+
+func signBody(key crypto.Signer, body []byte) (s Signed, err error) {
 	var hash crypto.Hash
 	if _, root := key.Public().(*ecdsa.PublicKey); root {
 		hash = crypto.SHA256
 	}
-	s.Body = codec.Encode(r)
+	s.Body = body
 	s.Signature, err = key.Sign(nil, message(s.Body), hash)
 	return s, err
 }
@@ -104,11 +111,11 @@ func (k Signers) open(s Signed) (e entry, err error) {
 	if !byAuthority && !k.ByRoot(s) {
 		return e, ErrSignature
 	}
-	e = entry{signed: s, id: idOf(s)}
+	e = entry{signed: s, id: idOf(s), byAuthority: byAuthority}
 	if err := codec.Decode(s.Body, &e.Revision); err != nil {
 		return e, err
 	}
-	if byAuthority && e.Change.needsRoot() || e.Number > maxNumber {
+	if byAuthority && e.Change.needsRoot() || e.Number > maxNumber || e.RootNumber > k.RootNumber {
 		return e, ErrSignature
 	}
 	return e, nil
@@ -119,6 +126,8 @@ type entry struct {
 	Revision
 	signed Signed
 	id     ID
+	// byAuthority is set unless the root signed it.
+	byAuthority bool
 }
 
 // compareEntries puts each revision after all that its author knew.

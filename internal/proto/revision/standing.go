@@ -138,6 +138,8 @@ type Bearer struct {
 	Generation int
 	// District is the token's, so that a shard which has yet to hear of the token still knows its limit.
 	District roster.DistrictID `cbor:",omitzero" json:",omitzero"`
+	// RootNumber is that of the root under which the token was made.
+	RootNumber int `cbor:",omitzero" json:",omitzero"`
 }
 
 // clockSlack is more than two clocks that pass for right can differ by.
@@ -145,7 +147,7 @@ const clockSlack = 5 * time.Second
 
 // lockOuts returns what counts of a void change.
 func (c *Change) lockOuts() Change {
-	only := Change{RevokeToken: c.RevokeToken, RevokeSensor: c.RevokeSensor}
+	only := Change{RevokeToken: c.RevokeToken, RevokeSensor: c.RevokeSensor, Replacement: c.Replacement}
 	if c.Rekey != nil && c.Rekey.Key != nil { // and without its key, a survivor's batches could not be read
 		only.Rekey = c.Rekey
 	}
@@ -171,6 +173,9 @@ func (s *State) judge() {
 			if s.lacking[r.Era] = r.Lacking; r.Era > restore.Era {
 				restore = *r
 			}
+		}
+		if e.Change.Replacement != nil {
+			s.replacements, s.RootNumber = append(s.replacements, &s.entries[i]), max(s.RootNumber, e.RootNumber)
 		}
 		s.noteDating(e.Change.Dating)
 		for _, name := range e.Change.endedNames() {
@@ -208,11 +213,15 @@ func (s *State) Honours(by *Bearer, at api.Time) bool {
 // Disowns reports whether a token had surely been ended when it acted, at that time of this era. An
 // ending does not name the actions in office logs that its author knew of, so those get the benefit of the doubt.
 func (s *State) Disowns(by Bearer, at api.Time) bool {
-	return (by.Grant == ID{} || s.known[by.Grant]) && !s.Honours(&by, at-2*api.Time(clockSlack.Milliseconds()))
+	at -= 2 * api.Time(clockSlack.Milliseconds())
+	return s.outlivedRoot(by, at) || (by.Grant == ID{} || s.known[by.Grant]) && !s.Honours(&by, at)
 }
 
 // HasEnded reports whether a token is known to be good no longer. One that is newer than this state has not ended.
 func (s *State) HasEnded(by Bearer) bool {
+	if by.RootNumber != s.RootNumber {
+		return by.RootNumber < s.RootNumber
+	}
 	if by.Grant == (ID{}) {
 		return by.Generation < s.Rotated[by.Name].Generation
 	}
@@ -221,6 +230,9 @@ func (s *State) HasEnded(by Bearer) bool {
 
 // good reports whether a token can be used now.
 func (s *State) good(by Bearer) bool {
+	if by.RootNumber != s.RootNumber {
+		return false
+	}
 	if by.Grant == (ID{}) {
 		return by.Generation == s.Rotated[by.Name].Generation
 	}
@@ -229,6 +241,9 @@ func (s *State) good(by Bearer) bool {
 
 // ends reports whether a revision that ends tokens of this one's name ends this one.
 func (s *State) ends(e *entry, by Bearer) bool {
+	if e.RootNumber != by.RootNumber {
+		return false
+	}
 	if grant := s.standing[by.Grant]; grant != nil {
 		return e.Era > grant.Era || e.Era == grant.Era && e.Number >= grant.Number
 	}

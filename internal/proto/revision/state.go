@@ -21,6 +21,8 @@ type State struct {
 	Era Era
 	// MarkedEra is Era if that restore is Marked, and otherwise 0.
 	MarkedEra Era
+	// RootNumber is that of the latest replacement of the root, or 0.
+	RootNumber int
 	// Digest stands for the whole set.
 	Digest ID
 	// Actions are the revisions' entries in the operator log.
@@ -47,12 +49,15 @@ type State struct {
 	standing map[ID]*entry
 	endings  map[string][]*entry
 	datings  map[ID]api.Time
-	rekeys   map[Process]int
+	// replacements has those of the root.
+	replacements []*entry
+	rekeys       map[Process]int
 	// reissued has the era in which each process was last rekeyed or moved.
 	reissued map[Process]Era
-	// keys has what each rekeyed storage node has been given, oldest first.
-	keys map[int][]ed25519.PublicKey
-	pins map[int][]Pin
+	// keys has what each storage node has been given since its first, oldest first. lockedOut is what KeysLockedOut returns.
+	keys      map[int][]ed25519.PublicKey
+	lockedOut map[int]int
+	pins      map[int][]Pin
 	// onStandby says, by shard, whether its standby is awake.
 	onStandby map[int]bool
 	// lacking is that of each era's Restore.
@@ -73,12 +78,12 @@ func newState(entries []entry) *State {
 	slices.SortFunc(entries, compareEntries)
 	s := &State{entries: entries, known: map[ID]bool{}, Tokens: map[TokenHash]Grant{}, Rotated: map[string]Rotate{},
 		standing: map[ID]*entry{}, endings: map[string][]*entry{}, spent: map[Token][]api.Action{}, datings: map[ID]api.Time{},
-		rekeys: map[Process]int{}, reissued: map[Process]Era{}, keys: map[int][]ed25519.PublicKey{}, pins: map[int][]Pin{}, lacking: map[Era][]int{}}
+		rekeys: map[Process]int{}, reissued: map[Process]Era{}, keys: map[int][]ed25519.PublicKey{}, lockedOut: map[int]int{}, pins: map[int][]Pin{}, lacking: map[Era][]int{}}
 	s.judge()
 	s.orderAmendments()
 	s.findUndecided()
 	digest := sha256.New()
-	var rekeys []*Rekey
+	var rekeys []entry
 	for _, e := range entries {
 		digest.Write(e.id[:])
 		s.known[e.id] = true
@@ -90,8 +95,8 @@ func newState(entries []entry) *State {
 			e.Change = e.Change.lockOuts()
 		}
 		s.apply(e)
-		if e.Change.Rekey != nil {
-			rekeys = append(rekeys, e.Change.Rekey)
+		if e.Change.Rekey != nil || e.Change.Replacement != nil {
+			rekeys = append(rekeys, e)
 		}
 	}
 	s.applyRekeys(rekeys)
@@ -106,7 +111,7 @@ func (s *State) apply(r entry) {
 		s.reissued[k.Who] = max(s.reissued[k.Who], r.Era)
 	}
 	for _, rotate := range c.Rotate {
-		if rotate.Generation > s.Rotated[rotate.Name].Generation {
+		if r.RootNumber == s.RootNumber && rotate.Generation > s.Rotated[rotate.Name].Generation {
 			s.Rotated[rotate.Name] = rotate
 		}
 	}
@@ -124,7 +129,7 @@ func (s *State) apply(r entry) {
 	}
 	if t := c.addedToken(); t != nil {
 		// A second try of one request may have been taken by a process that had not heard of the ending.
-		if bearer := (Bearer{Name: t.Name, Grant: r.id, District: t.District}); s.good(bearer) && !slices.ContainsFunc(s.spent[*t], r.action().Repeats) {
+		if bearer := (Bearer{Name: t.Name, Grant: r.id, District: t.District, RootNumber: r.RootNumber}); s.good(bearer) && !slices.ContainsFunc(s.spent[*t], r.action().Repeats) {
 			s.Tokens[t.Hash] = Grant{*t, r.action(), bearer}
 		} else {
 			s.spent[*t] = append(s.spent[*t], r.action())
@@ -137,14 +142,28 @@ func (s *State) Revives(t Token, a api.Action) bool {
 	return slices.ContainsFunc(s.spent[t], func(added api.Action) bool { return a.RequestID == "" || a.RequestID == added.RequestID })
 }
 
-// applyRekeys goes by generation, since the numbers of two eras say nothing of each other.
-func (s *State) applyRekeys(rekeys []*Rekey) {
-	slices.SortStableFunc(rekeys, func(a, b *Rekey) int { return cmp.Compare(a.Generation, b.Generation) })
-	for _, k := range rekeys {
-		if k.Generation > s.rekeys[k.Who] {
+// applyRekeys goes by generation, since the numbers of two eras say nothing of each other. The keys
+// that come with a root go before those of the rekeys under it.
+func (s *State) applyRekeys(rekeys []entry) {
+	generation := func(e entry) int {
+		if e.Change.Replacement != nil {
+			return 0
+		}
+		return e.Change.Rekey.Generation
+	}
+	slices.SortStableFunc(rekeys, func(a, b entry) int {
+		return cmp.Or(cmp.Compare(a.RootNumber, b.RootNumber), cmp.Compare(generation(a), generation(b)))
+	})
+	for _, e := range rekeys {
+		if r := e.Change.Replacement; r != nil {
+			for node, key := range r.Storage {
+				s.keys[node] = append(s.keys[node], key)
+			}
+		} else if k := e.Change.Rekey; k.Generation > s.rekeys[k.Who] {
 			s.rekeys[k.Who] = k.Generation
 			if k.Key != nil {
 				s.keys[k.Who.Index] = append(s.keys[k.Who.Index], k.Key)
+				s.lockedOut[k.Who.Index] = len(s.keys[k.Who.Index])
 			}
 		}
 	}
@@ -227,6 +246,10 @@ func (s *State) Generations() iter.Seq2[Process, int] {
 
 // LaterKeys returns the keys that a storage node has had since its first, oldest first.
 func (s *State) LaterKeys(node int) []ed25519.PublicKey { return s.keys[node] }
+
+// KeysLockedOut counts a storage node's keys from before its last rekey, its first included. Batches under those count only within pins.
+// A replacement of the root locks none out so, since its thief has the sensors' keys, and needs no node's to forge a reading.
+func (s *State) KeysLockedOut(node int) int { return s.lockedOut[node] }
 
 // Pinned returns the pinned heads of a subregion's log.
 func (s *State) Pinned(subregion int) signedlog.Vector {

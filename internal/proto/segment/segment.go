@@ -98,7 +98,7 @@ func (s *Segment) Sign(key ed25519.PrivateKey) (ID, codec.Signed) {
 
 // Open decodes a segment and checks that the Authority signed it.
 func Open(signed codec.Signed, public *keys.Public) (*Segment, error) {
-	if !signed.By(public.Authority) {
+	if !public.EverSigned(signed) {
 		return nil, codec.ErrSignature
 	}
 	return Decode(signed)

@@ -31,7 +31,7 @@ type Log struct {
 // writerKeys returns the keys that have signed the log, the present one last. One that is not known is nil.
 func (l Log) writerKeys(public *keys.Public) []ed25519.PublicKey {
 	if l.Office {
-		return []ed25519.PublicKey{public.Authority}
+		return public.Signers()
 	}
 	return public.Of(l.Subregion)
 }
@@ -145,6 +145,14 @@ func AllGenuine(batches []*Batch, public *keys.Public) bool {
 func (b *Batch) Superseded(public *keys.Public) bool {
 	all := b.Log.writerKeys(public)
 	return len(all) > 1 && b.Genuine(public) && !b.signer.Equal(all[len(all)-1])
+}
+
+// SignedWithin reports whether the batch is signed with one of the first so many keys that its writer has had.
+func (b *Batch) SignedWithin(public *keys.Public, first int) bool {
+	if first == 0 || !b.Genuine(public) {
+		return false
+	}
+	return slices.IndexFunc(b.Log.writerKeys(public), func(key ed25519.PublicKey) bool { return key.Equal(b.signer) }) < first
 }
 
 // MarshalBinary returns the signed bytes, which are a batch's form on the wire.

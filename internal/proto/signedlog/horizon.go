@@ -42,9 +42,10 @@ func (h Horizon) binds(present keys.Era) bool {
 // Sign signs the horizon with the Authority's key.
 func (h Horizon) Sign(key ed25519.PrivateKey) codec.Signed { return codec.Sign(key, kindHorizon, h) }
 
-// OpenHorizon decodes a horizon and checks that the Authority signed it, in the present era.
+// OpenHorizon decodes a horizon and checks that the Authority signed it, in the present era. A thief may have a former
+// signer, so a control process must not take one under that on a storage node's word alone.
 func OpenHorizon(signed codec.Signed, public *keys.Public) (h Horizon, err error) {
-	if !signed.By(public.Authority) {
+	if !public.EverSigned(signed) {
 		return h, codec.ErrSignature
 	}
 	if err = signed.Peek(kindHorizon, &h); err == nil && !h.binds(public.Era()) {

@@ -46,6 +46,7 @@ func (c *Cluster) serveFaults() (url string, err error) {
 	if c.options.Host == "" {
 		mux.HandleFunc("POST /share", c.answerRoot(c.takeUpdate))
 		c.serveUpgrades(mux)
+		c.serveNewRoot(mux, func(*http.Request) bool { return true })
 	}
 	guarded := func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+c.info.SupervisorToken)) != 1 {

@@ -27,7 +27,7 @@ import (
 )
 
 // Each machine's supervisor listens for `levee hosts apply`, and for nobody who
-// lacks the CA's key. It takes a new share, and gives and takes stores. A machine
+// lacks the CA's key or the master key. It takes a new share, and gives and takes stores. A machine
 // that only dials takes the same calls on its line: see deploy.Switchboard.
 
 const (
@@ -71,6 +71,7 @@ func (c *Cluster) serveRoot(listener net.Listener, address string) *http.Server 
 	mux.HandleFunc("GET /stores/{role}/{index}/faults", c.answerRoot(c.giveFieldFaults))
 	mux.HandleFunc("PUT /stores/{role}/{index}/faults", c.answerRoot(c.takeFieldFaults))
 	c.serveUpgrades(mux)
+	c.serveNewRoot(mux, func(r *http.Request) bool { return deploy.CalledByMaster(r.TLS) })
 	server := &http.Server{
 		Addr: address, Handler: mux, ReadHeaderTimeout: 5 * time.Second, ConnState: transport.NewSocketTable(maxRootCallers).Track,
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
@@ -233,7 +234,9 @@ func (c *Cluster) takeUpdate(w http.ResponseWriter, r *http.Request) error {
 	}
 	err = c.obeyPlacement(u, rekeyed)
 	if c.options.Host != "" {
-		c.line.Review()
+		for _, line := range c.lines {
+			line.Review()
+		}
 		// One that has never had its port was called on its line, and can be again.
 		if unheard := c.listenForRoot(); c.rootServer != nil {
 			err = errors.Join(err, unheard)

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"time"
 
@@ -16,16 +15,10 @@ const saveAgainEvery = 2 * time.Second
 // openRevisions gives a storage node, control process or gateway the revisions on its disk, and those that came with
 // its keys, and the plan that they make.
 func (p *Process) openRevisions() (err error) {
-	var authority ed25519.PublicKey
-	switch p.Self.Role {
-	case message.Storage:
-		authority = p.Keys.Public.Authority
-	case message.Control, message.Gateway:
-		authority = p.Keys.Authority.Key()
-	default:
+	if p.Self.Role != message.Storage && !deploy.InCenter(p.Self.Role) {
 		return nil
 	}
-	p.Revisions, err = p.OpenBook(p.Self, p.Keys.Identity, authority, func(err error) {
+	p.Revisions, err = p.OpenBook(p.Self, p.Keys, func(err error) {
 		p.Log.Error("the revisions on disk are not whole", "error", err)
 	})
 	if err != nil {

@@ -95,8 +95,11 @@ type Cluster struct {
 	updating   sync.Mutex
 	rootServer *http.Server
 
-	// line is nil on a single machine.
-	line        *deploy.Line
+	// savingShare is held while one under a new root is written.
+	savingShare sync.Mutex
+
+	// lines is empty on a single machine.
+	lines       []*deploy.Line
 	switchboard deploy.Switchboard
 
 	// ctx ends when the cluster is told to stop.
@@ -180,8 +183,13 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		c.recordStart()
 	}
 	if c.options.Host != "" {
-		c.line = c.Directory().Line(c.ctx)
-		c.serveRoot(c.line, "")
+		c.lines = []*deploy.Line{c.Directory().Line(c.ctx), c.Directory().PinnedLine(c.ctx)}
+		for _, line := range c.lines {
+			c.serveRoot(line, "")
+		}
+		if err := c.Directory().CheckPin(); err != nil {
+			c.notify("'levee replace-root' cannot reach this machine: %v", err)
+		}
 		if err := c.listenForRoot(); err != nil {
 			c.notify("%v", err)
 		}
@@ -244,6 +252,11 @@ func (c *Cluster) openDirectory(ctx context.Context) (err error) {
 	c.lock, err = deploy.Lock(o.Dir)
 	if err != nil {
 		return err
+	}
+	if installed, err := deploy.InstallNewShare(o.Dir); err != nil {
+		return fmt.Errorf("the keys of the new root cannot be installed: %w", err)
+	} else if installed {
+		c.notify("this machine now has the new root")
 	}
 	dir, err := deploy.Open(o.Dir)
 	c.resumed = !errors.Is(err, deploy.ErrNoNetwork)

@@ -107,6 +107,7 @@ func (c *Cluster) giveState(w http.ResponseWriter, _ *http.Request) error {
 	}
 	return json.NewEncoder(w).Encode(deploy.MachineState{
 		Run: s.run, Program: program, Ready: c.isPublished(), Running: c.runningProcesses(), Leaving: s.ordered.Load() != nil, Failure: s.inherited.Failure,
+		NewShare: c.Directory().HasNewShare(),
 	})
 }
 

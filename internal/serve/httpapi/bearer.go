@@ -56,7 +56,7 @@ func (s *Server) bearerOf(state *revision.State, token string) bearer {
 	case named:
 		return namedBearer(grant)
 	case builtIn(revision.OperatorToken, s.operatorHash):
-		return bearer{role: operator, duty: true, by: &revision.Bearer{Name: revision.OperatorToken, Generation: state.Rotated[revision.OperatorToken].Generation}}
+		return bearer{role: operator, duty: true, by: state.BuiltIn(revision.OperatorToken)}
 	case builtIn(revision.ViewerToken, s.viewerHash):
 		return bearer{role: viewer}
 	case s.peerTokens.good(s.Plan.InForce(), state, token):

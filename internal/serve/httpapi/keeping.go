@@ -22,7 +22,7 @@ const (
 )
 
 func (s *Server) newKeeper() *keeper.Keeper {
-	return keeper.New(keeperHost{s}, kept.Store{Disk: s.Node.Disk}, kept.Signer{Key: s.Authority.Signer(), Control: s.Index}, s.Log)
+	return keeper.New(keeperHost{s}, kept.Store{Disk: s.Node.Disk}, kept.Signer{Key: s.Authority.Signer(), Control: s.Index, Former: s.Authority.Former}, s.Log)
 }
 
 // keep has an answer kept with an action that is about to be recorded by some shards. A repeat gets that of its first try, since the decision was made then.

@@ -78,7 +78,7 @@ func (s *Server) keptAnswer(c *call) error {
 	case !sure:
 		c.markDoubtful(api.MayLackRecords)
 	}
-	text, err := proof.KeptText(record, s.keeper.Authority())
+	text, err := proof.KeptText(record, record.SignerAmong(s.keeper.Authority(), s.Authority.Former...))
 	if err != nil {
 		return err
 	}

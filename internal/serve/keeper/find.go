@@ -48,7 +48,7 @@ func (k *Keeper) read(ctx context.Context, f *find, sure bool) (kept.Record, api
 	} else {
 		reply, err = k.ask(ctx, f.holder, request)
 	}
-	if err != nil || len(reply.Records) != 1 || reply.Records[0].Check(k.Authority()) != nil {
+	if err != nil || len(reply.Records) != 1 || reply.Records[0].Check(k.Authority(), k.signer.Former...) != nil {
 		return kept.Record{}, missing(f.about.ID, false), false
 	}
 	return reply.Records[0], reply.Records[0].Open().Kept, sure

@@ -101,7 +101,7 @@ func (k *Keeper) isTaking(id string) bool {
 
 func (k *Keeper) put(records []kept.Record) error {
 	for _, r := range records {
-		if err := r.Check(k.Authority()); err != nil {
+		if err := r.Check(k.Authority(), k.signer.Former...); err != nil {
 			return err
 		}
 		k.host.Put(r, false)

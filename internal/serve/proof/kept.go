@@ -74,7 +74,7 @@ func VerifyKept(content []byte, authority ed25519.PublicKey) (*KeptVerdict, erro
 	case f.Proof.Version != keptVersion:
 		return nil, fmt.Errorf("the kept answer has format %d, and this program reads %d", f.Proof.Version, keptVersion)
 	case !bytes.Equal(f.Proof.Authority, authority):
-		return nil, errOtherKey
+		return nil, ErrOtherKey
 	}
 	r := kept.Record{Head: f.Proof.Signed, Body: f.Proof.Entries}
 	if err := r.Check(authority); err != nil {

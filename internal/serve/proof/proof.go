@@ -37,6 +37,8 @@ type Attestation struct {
 	// any later ones. Under a key that was replaced, only batches that count are in evidence.
 	Storage map[int]ed25519.PublicKey
 	Rekeyed map[int][]ed25519.PublicKey `cbor:",omitempty"`
+	// Former is set by Sign. It has the Authority's former signers, under which segments may be in evidence.
+	Former []ed25519.PublicKey `cbor:",omitempty"`
 	// Sections has one entry for each shard that answered.
 	Sections []ledger.Section
 
@@ -89,7 +91,7 @@ func textBeforeSigned(s *Attestation, authority []byte) ([]byte, error) {
 
 // Sign returns the text of a proof.
 func Sign(s *Attestation, authority keys.Authority) ([]byte, error) {
-	s.Version, s.Reconciled = version, true
+	s.Version, s.Reconciled, s.Former = version, true, authority.Former
 	signer := authority.Signer()
 	text, err := textBeforeSigned(s, signer[ed25519.SeedSize:])
 	if err != nil {
@@ -115,7 +117,8 @@ func openSigned(signed codec.Signed, authority ed25519.PublicKey) (*Attestation,
 	return s, nil
 }
 
-var errOtherKey = errors.New("the proof is signed with another key than this Authority's: is it from another cluster?")
+// ErrOtherKey means that a file names another signer than the one that it was checked with.
+var ErrOtherKey = errors.New("the proof is signed with another key than this Authority's: is it from another cluster?")
 
 // open returns the statement that the Authority signed, if the file shows its answer.
 // Every file takes this one path, so nothing that a JSON reader would see can escape the checks.
@@ -130,7 +133,7 @@ func open(text []byte, authority ed25519.PublicKey) (*Attestation, error) {
 	case f.Proof.Version < 1 || f.Proof.Version > version:
 		return nil, fmt.Errorf("the proof has format %d, and this program reads 1 to %d", f.Proof.Version, version)
 	case !bytes.Equal(f.Proof.Authority, authority):
-		return nil, errOtherKey
+		return nil, ErrOtherKey
 	}
 	s, err := openSigned(f.Proof.Signed, authority)
 	switch {

@@ -59,7 +59,7 @@ func Verify(text []byte, authority ed25519.PublicKey, secret *keys.Authority) (*
 	}
 	a := &s.Answer
 	later := func(node int) []ed25519.PublicKey { return s.Rekeyed[node] }
-	v := verifier{Attestation: s, public: &keys.Public{Authority: authority, Storage: s.Storage, Later: later}, verdict: Verdict{
+	v := verifier{Attestation: s, public: &keys.Public{Authority: authority, Former: s.Former, Storage: s.Storage, Later: later}, verdict: Verdict{
 		Version: s.Version, Query: s.Query, Label: a.Label, Watermark: a.Watermark, From: a.From, To: a.To, Issued: s.Issued.Stamp(),
 		Readings: len(a.Readings), Gaps: len(a.Gaps), Proven: []string{},
 	}}

@@ -30,11 +30,13 @@ import (
 func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 	plan, signer := n.Plan, n.Authority.Signer()
 	// The seed holds the Authority's secret, so no node can foresee a draw.
-	random := rand.NewChaCha8(sha256.Sum256(fmt.Append(n.Authority.Secret[:], n.Incarnation)))
+	secret := n.Authority.Present()
+	random := rand.NewChaCha8(sha256.Sum256(fmt.Append(secret[:], n.Incarnation)))
 	n.assembleRevisions(signer)
 	env := view.Env{Plan: plan, Index: n.Index, Clock: &n.clock, Process: &n.startup, Layout: &n.layout.view, Ledger: n.ledger, Revisions: n.Revisions,
 		Public: n.public, Signer: signer, Incarnation: n.Incarnation, Disk: n.Disk, Out: n.Out, Log: n.Log}
 	n.office = office.New(env, n.gossip, host{n})
+	n.cutter = cutter{public: n.public, office: n.office, log: n.Log}
 	n.Notes = local.New(env, n.Origin, host{n}, n.office.Sync)
 	n.revoker = office.NewRevoker(n.office, host{n})
 	n.auditor = audit.New(env, random, n.office, host{n})
@@ -71,7 +73,7 @@ func (n *Node) assemble(detector *detect.Detector, rules *danger.Book) {
 		assessor: &n.assessor, history: n.history, pinner: &n.pinner}
 	n.alarms = alarm.NewIndex()
 	n.reader = reader{plan: plan, startup: &n.startup, disk: n.Disk, clock: &n.clock, layout: &n.layout, ledger: n.ledger, detector: detector,
-		office: n.office, auditor: n.auditor, history: n.history, revoker: n.revoker, precaution: &n.precaution, duty: &n.duty, posts: n.posts, worked: n.Worked}
+		office: n.office, auditor: n.auditor, history: n.history, revoker: n.revoker, cutter: &n.cutter, precaution: &n.precaution, duty: &n.duty, posts: n.posts, worked: n.Worked}
 	n.precaution = precaution{plan: plan, clock: &n.clock, layout: &n.layout, peers: &n.peers, office: n.office, settle: n.assessor.settle}
 	n.carried = carried.New(env, n.office, func(taken roster.Time) { n.clock.HearCarried(taken) })
 
@@ -99,6 +101,7 @@ func (n *Node) assembleRevisions(signer ed25519.PrivateKey) {
 	for _, sub := range n.layout.subregions {
 		for _, h := range sub.holders {
 			n.pinner.guard(h)
+			n.cutter.guard(h)
 		}
 	}
 }

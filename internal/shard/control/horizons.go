@@ -33,25 +33,27 @@ func (sh *sharer) passOnHorizon(log signedlog.Log, signed codec.Signed) {
 	}
 }
 
-// doubts reports whether a horizon that a node shows may be the lost network's, in one that 0.3.0 restored. Neither's name
-// an era, and an empty replica needs the network's own. So it goes by the primary and a backup, of which one is honest.
+// doubts reports whether a horizon that a node shows may not be this network's. One under a former signer may be a thief's. One that
+// names no era may be the lost network's, where 0.3.0 restored. An empty replica needs the network's own, which look the same.
+// So it goes by the primary and a backup, of which one is honest.
 func (in *intake) doubts(node *storageNode, signed codec.Signed) bool {
-	if signed == nil || in.public.Era().Number == 0 {
+	if signed == nil || in.public.Era().Number == 0 && len(in.public.Former) == 0 {
 		return false
 	}
 	theirs, err := signedlog.OpenHorizon(signed, in.public)
 	shown, h := node.source(theirs.Log)
-	if err != nil || theirs.Era != 0 || shown == nil {
-		return err == nil && theirs.Era == 0
+	ambiguous := err == nil && (theirs.Era != in.public.Era().Number || len(in.public.Former) > 0 && !signed.By(in.public.Authority))
+	if !ambiguous || shown == nil {
+		return ambiguous
 	}
 	own, _ := shown.Archive.Horizon()
-	agreeing := 0
+	agreeing, early := 0, theirs.Time > in.clock.Date().Add(-in.plan.InForce().Retention)
 	for rank, other := range h.sub.holders {
 		switch s, _ := other.node.source(theirs.Log); {
-		case other.node.replied != 0 && s.bearsOut(own.Merge(theirs)):
+		case other.node.replied != 0 && s.bearsOut(own.Merge(theirs), early):
 			agreeing++
 		case other.node.down:
-		case rank == 0 || theirs.Time > in.clock.Date().Add(-in.plan.InForce().Retention):
+		case rank == 0 || early:
 			return true
 		}
 	}
@@ -59,10 +61,11 @@ func (in *intake) doubts(node *storageNode, signed codec.Signed) bool {
 }
 
 // bearsOut reports whether a holder has expired as much as a horizon allows, or is so new that it has nothing to lose by it.
-func (s *source) bearsOut(h signedlog.Horizon) bool {
+// Any holder has something to lose by an early one, whose time is within the retention.
+func (s *source) bearsOut(h signedlog.Horizon, early bool) bool {
 	held := func(floor signedlog.Head) bool { return s.Claimed().Of(floor.Incarnation).Seq != 0 }
 	return !s.reminders.claimed.Behind(catchup.ExpiredBy(h)) ||
-		s.reminders.claimed == message.Expired{} && !s.Listing() && len(h.Floor) > 0 && !slices.ContainsFunc(h.Floor, held)
+		!early && s.reminders.claimed == message.Expired{} && !s.Listing() && len(h.Floor) > 0 && !slices.ContainsFunc(h.Floor, held)
 }
 
 // compareHorizons must be called once a heartbeat for each holder that is up.

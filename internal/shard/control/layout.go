@@ -42,6 +42,7 @@ type subregion struct {
 	// repeats rations the batches that are passed on again.
 	repeats *catchup.Ration
 	pinning pinning
+	cutting cutting
 	alarms  *alarm.Log
 	view    *view.Subregion
 

@@ -152,6 +152,7 @@ type Node struct {
 	// Changes to the network.
 	gossip    *catchup.Gossip
 	pinner    pinner
+	cutter    cutter
 	revoker   *office.Revoker
 	reopening reopening
 }

@@ -52,10 +52,15 @@ type pinning struct {
 	wait    time.Duration
 }
 
+// lockedOut reports whether a batch of readings is signed with a key that a rekey has ended.
+func (p *pinner) lockedOut(b *signedlog.Batch) bool {
+	return !b.Log.Office && b.SignedWithin(p.public, p.gossip.Book().State().KeysLockedOut(b.Log.Subregion))
+}
+
 // guard has the pinner judge what a holder sends.
 func (p *pinner) guard(h *holder) {
 	h.data.Admit = func(b *signedlog.Batch) bool {
-		if !b.Superseded(p.public) {
+		if !p.lockedOut(b) {
 			return true
 		}
 		admitted := p.admits(h, b)
@@ -67,7 +72,7 @@ func (p *pinner) guard(h *holder) {
 // guardPeer judges what another control process sends. One that has let in a batch under an old key pins it.
 func (p *pinner) guardPeer(sub *subregion) func(*signedlog.Batch) bool {
 	return func(b *signedlog.Batch) bool {
-		return !b.Superseded(p.public) || leadsToPin(p.gossip.Book().State().Pinned(sub.index), sub.data, b.Head)
+		return !p.lockedOut(b) || leadsToPin(p.gossip.Book().State().Pinned(sub.index), sub.data, b.Head)
 	}
 }
 
@@ -147,7 +152,7 @@ func (p *pinner) unpinned(state *revision.State, sub *subregion) (heads signedlo
 		if pinned.Contains(tip) || leadsToPin(pinned, sub.data, tip) {
 			continue
 		}
-		if b := sub.data.Batch(tip); b != nil && b.Superseded(p.public) {
+		if b := sub.data.Batch(tip); b != nil && p.lockedOut(b) {
 			heads = append(heads, tip)
 		}
 	}
@@ -166,5 +171,5 @@ func (h *holder) LackedFormerTips() (lacked signedlog.Vector) {
 
 // mayBeThiefs reports whether a batch comes from a backup, under an old key.
 func (p *pinner) mayBeThiefs(h *holder, b *signedlog.Batch) bool {
-	return h != h.sub.holders[0] && b != nil && b.Superseded(p.public)
+	return h != h.sub.holders[0] && b != nil && p.lockedOut(b)
 }

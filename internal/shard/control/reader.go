@@ -31,6 +31,7 @@ type reader struct {
 	auditor    *audit.Auditor
 	history    *history.History
 	revoker    *office.Revoker
+	cutter     *cutter
 	precaution *precaution
 	duty       *duty
 	posts      *posts.Desk
@@ -40,6 +41,7 @@ type reader struct {
 // enter takes a batch that is new to the archive into the ledger, and returns its authentic reports.
 func (rd *reader) enter(sub *subregion, b *signedlog.Batch) []ledger.Verified {
 	if rd.worked(budget.Entering, b); b.Log.Office {
+		rd.cutter.noteBatch(sub, b)
 		rd.readRecords(sub, b)
 		return nil
 	}
@@ -131,6 +133,9 @@ func (rd *reader) readRecords(sub *subregion, b *signedlog.Batch) {
 		}
 		if r.Action != nil || r.Order != nil {
 			rd.duty.actedAt = rd.clock.Steady()
+		}
+		if r.Cut != nil {
+			rd.cutter.noteCut(sub, b, *r.Cut)
 		}
 		rd.office.Apply(sub.view, b.Head, r)
 		rd.history.Apply(sub.view, b.Head, r)

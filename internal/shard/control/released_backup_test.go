@@ -90,7 +90,7 @@ func resumeRestored(t *testing.T, dir *deploy.Directory, now roster.Time) restor
 	k, err := dir.ReadKeys(center(0))
 	check(err)
 	check(dir.CheckStore(center(0)))
-	b.era, err = dir.OpenBook(center(0), k.Identity, authority.Key(), check)
+	b.era, err = dir.OpenBook(center(0), k, check)
 	check(err)
 	if state := b.era.State(); state.Era != state.MarkedEra {
 		root, err := dir.OpenRoot()

@@ -266,6 +266,9 @@ func (n *Node) tendSubregion(sub *subregion) {
 	if !n.layout.owned.Contains(sub.index) {
 		return
 	}
+	if n.comparer.state(sub).stocked {
+		n.cutter.tend(sub)
+	}
 	n.office.RecordPlaces(sub.view, n.agreed())
 	n.posts.Tend(sub.view)
 	n.watcher.WatchDates(sub.index)

@@ -34,11 +34,17 @@ type Record struct {
 	Kept codec.Signed `cbor:"12,keyasint,omitempty"`
 	// Places say where some silent sensors were last heard.
 	Places  []ledger.Sighting `cbor:"13,keyasint,omitempty"`
+	Cut     *Cut              `cbor:"14,keyasint,omitempty"`
 	Segment *catalog.Entry    `cbor:"20,keyasint,omitempty"`
 	// Forgone names segments that an era's backup lacked while it had their originals.
 	Forgone []segment.ID `cbor:"21,keyasint,omitempty"`
 	// Posted has instruments' readings. Such a record has nothing else, and lies in a bulk chain.
 	Posted []instrument.Run `cbor:"30,keyasint,omitempty"`
+}
+
+// Cut names heads of the office log that count, though they are under a former signer of the Authority.
+type Cut struct {
+	Heads signedlog.Vector `cbor:"1,keyasint,omitempty"`
 }
 
 // Proof is signed evidence against a primary: a statement with the batches

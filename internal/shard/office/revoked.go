@@ -1,6 +1,7 @@
 package office
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
@@ -27,6 +28,9 @@ import (
 
 // tableRevoked has, for each sensor, the first revocation that this store obeyed.
 const tableRevoked = 'K'
+
+// rootKey holds the number of the root under which the store was last opened, unless that was the first.
+var rootKey = []byte("Root number")
 
 // MaxHeads is the heads in one revision, of a pin or a revocation.
 const MaxHeads = 4096
@@ -98,14 +102,25 @@ func (r *Revoker) recall() {
 	for _, revocation := range r.book.State().Revocations() {
 		known[revocation.Sensor] = true
 	}
-	r.disk.Scan([]byte{tableRevoked}, []byte{tableRevoked + 1}, func(_, value []byte) bool {
+	// A new root comes with all the revisions that count. Any other may be a thief's, who found this machine under the old one.
+	root := codec.Encode(r.book.State().RootNumber)
+	replaced := r.book.State().RootNumber > 0 && !bytes.Equal(r.disk.Get(rootKey), root)
+	changes := []disk.Change{{Key: rootKey, Value: root}}
+	r.disk.Scan([]byte{tableRevoked}, []byte{tableRevoked + 1}, func(key, value []byte) bool {
 		var revocation revision.Revocation
-		if codec.DecodeOwn(value, &revocation) == nil && !known[revocation.Sensor] {
+		switch {
+		case codec.DecodeOwn(value, &revocation) != nil || known[revocation.Sensor]:
+		case replaced:
+			changes = append(changes, disk.Delete(slices.Clone(key)))
+		default:
 			r.ledger.Revoke(revocation)
 			r.await(revocation)
 		}
 		return true
 	})
+	if replaced {
+		r.disk.Write(changes...)
+	}
 }
 
 // Follow must be called before a batch is added to a log.

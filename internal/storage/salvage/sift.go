@@ -65,7 +65,7 @@ func (sf Sifter) Sift(part api.Salvage) ([]*segment.Segment, api.Imported, error
 			s.leads[l] = true
 		}
 	}
-	public := &keys.Public{Authority: s.Authority.Key()}
+	public := &keys.Public{Authority: s.Authority.Key(), Former: s.Authority.Former}
 	for _, signed := range part.Segments {
 		seg, err := segment.Open(signed, public)
 		if err != nil {

@@ -52,11 +52,11 @@ func Sign(p *api.ExportPiece, key ed25519.PrivateKey) {
 	p.Signature = signed[len(signed)-ed25519.SignatureSize:]
 }
 
-func checkSignature(p api.ExportPiece, authority ed25519.PublicKey) error {
-	if !bytes.Equal(p.Authority, authority) {
+func checkSignature(p api.ExportPiece, signers ...ed25519.PublicKey) error {
+	if !slices.ContainsFunc(signers, func(key ed25519.PublicKey) bool { return bytes.Equal(p.Authority, key) }) {
 		return errors.New("the export is signed with another key than this Authority's: is it from another cluster?")
 	}
-	if len(p.Signature) != ed25519.SignatureSize || !codec.Assemble(kindPiece, signedText(p), p.Signature).By(authority) {
+	if len(p.Signature) != ed25519.SignatureSize || !codec.Assemble(kindPiece, signedText(p), p.Signature).By(p.Authority) {
 		return fmt.Errorf("the Authority's signature does not match: the manifest's entry for %s from %v was changed", cmp.Or(p.Kind, "alarms and actions"), p.From)
 	}
 	return nil

@@ -92,7 +92,8 @@ func checkText(text []byte, m any) error {
 }
 
 // Verify checks the export in dir: the signatures, that nothing is left out, and every byte of its files.
-func Verify(dir string, authority ed25519.PublicKey) (*api.Manifest, error) {
+// It takes every key that has signed for the Authority, since an export may have been finished under a later one.
+func Verify(dir string, signers ...ed25519.PublicKey) (*api.Manifest, error) {
 	if _, err := os.Stat(filepath.Join(dir, UnfinishedFile)); err == nil {
 		return nil, fmt.Errorf("the export broke off: finish it with 'levee export --out %s'", dir)
 	}
@@ -101,7 +102,7 @@ func Verify(dir string, authority ed25519.PublicKey) (*api.Manifest, error) {
 		return nil, err
 	}
 	for _, p := range m.Pieces {
-		if err := checkSignature(p, authority); err != nil {
+		if err := checkSignature(p, signers...); err != nil {
 			return nil, err
 		}
 	}
@@ -116,13 +117,13 @@ func Verify(dir string, authority ed25519.PublicKey) (*api.Manifest, error) {
 
 // VerifyPiece checks a directory that has one piece, with its api.PieceFile. A piece can have been damaged before it
 // was set aside, so the directory need not have all of its files: see Lacking.
-func VerifyPiece(dir string, authority ed25519.PublicKey) (*api.ExportPiece, error) {
+func VerifyPiece(dir string, signers ...ed25519.PublicKey) (*api.ExportPiece, error) {
 	var p api.ExportPiece
 	text, err := readJSON(filepath.Join(dir, api.PieceFile), &p)
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkSignature(p, authority), checkText(text, p)); err != nil {
+	if err := cmp.Or(checkSignature(p, signers...), checkText(text, p)); err != nil {
 		return nil, err
 	}
 	left, lacking := p, Lacking(dir, &p)
