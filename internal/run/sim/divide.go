@@ -42,7 +42,7 @@ func pausesSensors(sc *scenario.Scenario) bool {
 func (s *Simulation) makePart(now roster.Time, authority keys.Authority, name string) *part {
 	seed := s.scenario.Seed
 	return &part{
-		sim: s, now: now, authority: authority.Cached(),
+		sim: s, now: now, authority: authority,
 		random:      rand.New(rand.NewPCG(seed, uint64(chance.From(seed, "simulation"+name)))),
 		trunkRandom: rand.New(rand.NewPCG(seed, uint64(chance.From(seed, "fan-out"+name)))),
 	}
@@ -53,7 +53,7 @@ func (s *Simulation) addPart() *part {
 	if s.stretch == 0 {
 		return s.part
 	}
-	p := s.makePart(s.now, s.authority, fmt.Sprint(" of part ", len(s.parts)))
+	p := s.makePart(s.now, keys.Authority{Secret: s.authority.Secret}, fmt.Sprint(" of part ", len(s.parts)))
 	s.parts = append(s.parts, p)
 	return p
 }
@@ -90,7 +90,9 @@ func (s *Simulation) layField() error {
 	}
 	stretches := s.stretches()
 	for range stretches {
-		s.addPart()
+		if p := s.addPart(); p != s.part {
+			p.authority = p.authority.Cached() // the tap checks the tags that its sensors have just made
+		}
 	}
 	for _, stretch := range stretches {
 		p := s.partOf(stretch.First)

@@ -171,7 +171,7 @@ func begin(ctx context.Context, sc *scenario.Scenario, o Options) (*Simulation, 
 		actionCounts: map[actionSubject]int{}, alarmLists: map[int]alarmList{}, plains: map[string]*api.Answer{},
 	}
 	// The keys follow from the seed because tags steer the run: a report's ID is their hash.
-	s.part = s.makePart(Start.Add(o.Age), keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))}, "")
+	s.part = s.makePart(Start.Add(o.Age), keys.Authority{Secret: sha256.Sum256(fmt.Append(nil, "simulated authority ", sc.Seed))}.Cached(), "")
 	s.checker = check.New(check.Options{
 		Subregions: plan.Subregions(), Period: plan.Period, Keep: keep,
 		Network: check.NetworkOf(sc, plan), Merges: s.observedAs, Owns: s.owns, Since: s.now.Add(cmp.Or(o.WarmUp, DefaultWarmUp)),
