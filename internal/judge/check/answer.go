@@ -28,6 +28,8 @@ type asked struct {
 	label *api.Labeling
 	// server is the control process that took the query, if that is known.
 	server *int
+	// gatewaySite is where the gateway stands that took it instead, if that is known.
+	gatewaySite *int
 }
 
 func (a *asked) wants(value float64) bool { return a.least <= value && value <= a.most }
@@ -97,7 +99,7 @@ func (j *judge) parts(x *loadgen.Exchange, stream *streamSum) (parts []*part) {
 // open returns the exchange in the checker's terms, or nil if its parts cannot be checked.
 func (j *judge) open(x *loadgen.Exchange) *asked {
 	a := &asked{
-		query: &x.Query, answer: x.Answer, received: x.Received.Stamp(), label: x.Label, server: x.Server,
+		query: &x.Query, answer: x.Answer, received: x.Received.Stamp(), label: x.Label, server: x.Server, gatewaySite: x.GatewaySite,
 		flight: interval{x.Sent.Stamp() - j.history.skew, x.Received.Stamp() + j.history.skew},
 	}
 	var err error

@@ -61,7 +61,7 @@ func (j *judge) besidePoorSite(p *part) {
 		return
 	}
 	poor := h.poorSite(p.Subregion, interval{p.flight.from - poorSiteShows, p.flight.to})
-	if poor == nil || p.server != nil && h.options.SiteOf(*p.server) == h.options.SiteOf(poor.control) {
+	if poor == nil || h.takenAt(p.asked, h.options.SiteOf(poor.control)) {
 		return
 	}
 	tally, known := j.poorSpells[poor]
@@ -77,6 +77,11 @@ func (j *judge) besidePoorSite(p *part) {
 	if tally.unavailable[p.received/second] = true; len(tally.unavailable) > luckless+len(tally.asked)/lucklessAmong {
 		j.broke(poorSiteIsHidden, p, "%s, though only control %d's site has been poor, since %v", p.Reason, poor.control, poor.from)
 	}
+}
+
+// takenAt reports whether a query is known to have been taken by a process of a site.
+func (h *history) takenAt(a *asked, site int) bool {
+	return a.server != nil && h.options.SiteOf(*a.server) == site || a.gatewaySite != nil && *a.gatewaySite == site
 }
 
 // blame checks that a node-down alarm is not for a poor site's trouble. A site that is so poor as to be cut off may say that of itself.

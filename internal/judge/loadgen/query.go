@@ -53,6 +53,8 @@ type Exchange struct {
 	Label *api.Labeling
 	// Server is the control process that took the query, if that is known.
 	Server *int
+	// GatewaySite is where the gateway stands that took it instead, if that is known.
+	GatewaySite *int
 
 	// room holds the Answer's rows, if it was played back.
 	room *[]api.Reading

@@ -68,9 +68,11 @@ func (x *exchange) askAnother() {
 
 // begin has a process set the window by its own clock, and answer.
 func (x *exchange) begin(entry *front) {
-	x.entry, x.Server, x.result, x.abandon = entry, nil, nil, func() {}
+	x.entry, x.Server, x.GatewaySite, x.result, x.abandon = entry, nil, nil, nil, func() {}
 	if entry.own != nil {
 		x.Server = &entry.addr.Index
+	} else {
+		x.GatewaySite = &entry.site
 	}
 	now := entry.time()
 	var err error

@@ -204,7 +204,7 @@ func (h *gatewayHost) serving() bool {
 }
 
 // gatewayFor returns the one to which a control process passes a query, or nil if it answers that itself.
-// It answers for its own shard and those beside it, and for any while no gateway serves.
+// It answers for its own shard and those beside it, and for any while no gateway serves. It tries those of its own site first.
 func (s *Simulation) gatewayFor(entry *controlHost, q api.Query) *front {
 	shards, own := entry.plan.Shards(), entry.shard()
 	isFar := func(subregion int) bool {
@@ -215,9 +215,14 @@ func (s *Simulation) gatewayFor(entry *controlHost, q api.Query) *front {
 	if len(subregions) == 0 && len(s.gateways) > 0 {
 		subregions = api.Span(0, entry.plan.Subregions()-1)
 	}
-	for i := 0; i < len(s.gateways) && slices.ContainsFunc(subregions, isFar); i++ {
-		if h := s.gateways[(s.turn+i)%len(s.gateways)]; h.serving() {
-			return &h.front
+	if !slices.ContainsFunc(subregions, isFar) {
+		return nil
+	}
+	for _, atOwnSite := range []bool{true, false} {
+		for i := range s.gateways {
+			if h := s.gateways[(s.turn+i)%len(s.gateways)]; (h.site == entry.site) == atOwnSite && h.serving() {
+				return &h.front
+			}
 		}
 	}
 	return nil
