@@ -35,7 +35,7 @@ type duty struct {
 	recorded bool
 	// actedAt is when it last read an operator's action or an order.
 	actedAt steady.Time
-	// needsSegments is set while even the recent past cannot be answered for without them.
+	// needsSegments is set while even the recent past cannot be answered for without them, or soon cannot.
 	needsSegments bool
 	// ended is set once it has recorded its sleep, and only waits to be opened again.
 	ended bool
@@ -209,8 +209,7 @@ func (n *Node) reviewShift() {
 	d.shift.Review(now, n.Ready(), len(unwell) == 0)
 	n.watcher.WatchShift(unwell)
 	d.needsSegments = !d.shift.ReadsHistory(now) && slices.ContainsFunc(n.layout.ownedSubregions(), func(sub *subregion) bool {
-		_, until := n.history.Unread(sub.view)
-		return until > n.clock.Date().Add(-recentPast)
+		return n.history.AwaitedUntil(sub.view) > n.clock.Date().Add(-recentPast)
 	})
 }
 

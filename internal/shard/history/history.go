@@ -255,7 +255,7 @@ func (hist *History) SealedBy(sub *view.Subregion) (made roster.Time) {
 // Unread returns the times for which an owned subregion cannot be answered
 // yet. That takes the segments of every place where its sensors can be.
 func (hist *History) Unread(sub *view.Subregion) (from, until roster.Time) {
-	places := hist.plan.Widen(roster.Span{First: sub.Index, Last: sub.Index}, 2*hist.plan.Reach)
+	places := hist.placesOf(sub)
 	if !hist.layout.Owned.Contains(sub.Index) {
 		return 0, 0
 	}
@@ -266,6 +266,17 @@ func (hist *History) Unread(sub *view.Subregion) (from, until roster.Time) {
 		return 0, max(until, skipped)
 	}
 	return from, until
+}
+
+// AwaitedUntil is the end of Unread as it would be if the originals of every segment had been deleted, as they soon are.
+func (hist *History) AwaitedUntil(sub *view.Subregion) roster.Time {
+	_, until := hist.catalog.Unread(hist.placesOf(sub), roster.Never)
+	return max(until, hist.SkippedUntil(sub.Index))
+}
+
+// placesOf returns every place where a subregion's sensors can be.
+func (hist *History) placesOf(sub *view.Subregion) roster.Span {
+	return hist.plan.Widen(roster.Span{First: sub.Index, Last: sub.Index}, 2*hist.plan.Reach)
 }
 
 // SkippedUntil returns the time from which on no skipped batch bears on a subregion, or 0 if none does. A report can witness the next period.
