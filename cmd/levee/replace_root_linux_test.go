@@ -407,6 +407,11 @@ func TestSealedHistoryOutlastsANewRootAndTheLossOfBothReplicas(t *testing.T) {
 	supervisor, r := up(t, t.TempDir(), slices.Concat([]string{small, "--past", "10m", "--set", "protocol.seal_after=1m", "--set", "deployment.standby=true"}, alwaysInDanger)...)
 	before, first := r.makePast(), r.info().Access
 	sealed := r.ask(api.Query{Kind: "pressure", From: api.TimeOf(time.Now().Add(-8 * time.Minute)), To: api.TimeOf(time.Now().Add(-6 * time.Minute))})
+	declared, posted, at := filepath.Join(t.TempDir(), "instruments.yaml"), filepath.Join(t.TempDir(), "river.csv"), time.Now().UTC().Add(-time.Hour).Truncate(time.Hour)
+	r.writeFile(declared, fmt.Appendf(nil, "instruments: [{name: river, quantity: level, unit: m, km: 0.15, interval: 1h, from: %s}]", at.Format("2006-01-02 15:04")))
+	r.writeFile(posted, fmt.Appendf(nil, "instrument,time,value\nriver,%d,2.517\n", at.Unix()))
+	r.untilDone("instruments", "apply", declared, "--dir", r.dir)
+	r.untilDone("instruments", "post", posted, "--dir", r.dir)
 	requireSays(t, levee(t, 0, "replace-root", "--dir", r.dir), "1 of 1 machines have the new root")
 	r = open(t, r.dir)
 	r.requireEveryReading(before.answer)
@@ -431,6 +436,12 @@ func TestSealedHistoryOutlastsANewRootAndTheLossOfBothReplicas(t *testing.T) {
 	if log := r.actions().Actions; !slices.ContainsFunc(log, func(a api.Action) bool { return a.Comment == "patrol sent" }) {
 		t.Errorf("the refilled operator log has only %+v", log)
 	}
+
+	eventually(t, "the instrument's reading", func() bool {
+		c := begin(t, "instruments", "query", "river", "--last", "3h", "--dir", r.dir)
+		<-c.exited
+		return strings.Contains(c.output.String(), "2.517")
+	})
 
 	second := r.info().Access
 	supervisor.end(syscall.SIGTERM)

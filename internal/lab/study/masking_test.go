@@ -79,8 +79,16 @@ func TestNoFalseAlarmStillLeavesAnInterval(t *testing.T) {
 }
 
 func TestKnownIssueManyRelaysHideForLongerAmongLostReports(t *testing.T) {
+	expectHiddenAmongLostReports(t, masking40)
+}
+
+func TestKnownIssueRelaysThatHoldReportsHideAmongLostOnes(t *testing.T) {
+	expectHiddenAmongLostReports(t, holding12)
+}
+
+func expectHiddenAmongLostReports(t *testing.T, attacker string) {
 	t.Parallel()
-	o, err := Job{Case{masking40, seepage, endToEnd}, 1}.run(t.Context(), 8*time.Minute)
+	o, err := Job{Case{attacker, seepage, endToEnd}, 1}.run(t.Context(), 8*time.Minute)
 	if err != nil {
 		t.Fatal(err)
 	}
