@@ -10,10 +10,9 @@ import (
 
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/plaintext"
 )
 
 // maxInstrumentsFile has room for the most instruments, each with every field and a comment.
@@ -48,7 +47,7 @@ func readInstruments(path string) ([]api.Instrument, error) {
 	} else if len(text) > maxInstrumentsFile {
 		return nil, fmt.Errorf("%s is over %d MiB", path, maxInstrumentsFile>>20)
 	}
-	if text, _, err = transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), text); err != nil {
+	if text, err = plaintext.Decode(text); err != nil {
 		return nil, err
 	}
 	var file struct{ Instruments *[]instrumentEntry }

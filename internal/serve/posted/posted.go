@@ -7,14 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strings"
-	"unicode/utf8"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/instrument"
+	"example.com/levee/internal/platform/plaintext"
 )
 
 // Post is a body that has been read and checked.
@@ -37,7 +33,7 @@ func (p *Post) Instruments() (count int) {
 
 // Read returns the readings of a body, or the line and cause of its first fault. SenML begins with a bracket, and anything else is CSV.
 func Read(body []byte, catalog *instrument.Catalog, now api.Time) (*Post, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), body)
+	text, err := plaintext.Decode(body)
 	if err != nil {
 		return nil, err
 	}
@@ -49,9 +45,6 @@ func Read(body []byte, catalog *instrument.Catalog, now api.Time) (*Post, error)
 		err = p.readSenML(text)
 	default:
 		err = p.readCSV(text)
-	}
-	if err != nil && strings.ContainsRune(err.Error(), utf8.RuneError) {
-		err = fmt.Errorf("%w. The body is not text in UTF-8", err)
 	}
 	return p, err
 }

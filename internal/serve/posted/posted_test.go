@@ -36,6 +36,7 @@ func TestEveryFormOfAPostGivesTheSameReadings(t *testing.T) {
 	for name, body := range map[string]string{
 		"a row for each reading":      long,
 		"with a BOM and CRLF":         "\ufeff" + strings.ReplaceAll(long, "\n", "\r\n") + ",,\r\n",
+		"in Windows-1252":             strings.ReplaceAll(long, "ü", "\xfc"),
 		"in UTF-16":                   utf16,
 		"as a Dutch spreadsheet":      "Time;Name;Unit;Value;Note\n2027-01-15 08:58+01:00;dike/river;m;2,5;\n1799999940;dike/river;;;ice\n1799999940.2; dike/Brücke ;m;-1;",
 		"a column for each":           "time\tdike/river\tdike/Brücke\n1799999880\t2.5\t\n1799999940\tNaN\t-1\n",
@@ -58,12 +59,11 @@ func TestABadPostIsRefusedWithItsLineAndCause(t *testing.T) {
 	const head, good = "instrument,time,value\ndike/river,1799999880,1\n", "[\n{\"n\":\"dike/river\",\"v\":1},\n"
 	catalog := catalogOf(t)
 	for body, cause := range map[string]string{
-		" \n":                                                                   "the body is empty",
-		"date,level\n1,2":                                                       "line 1: the columns are",
-		"time,dike/river,dike/river\n":                                          "line 1: there are two columns",
-		"time,sea\n":                                                            `line 1: there is no instrument "sea"`,
-		head + "dike/RIVER,1799999880,1":                                        `line 3: there is no instrument "dike/RIVER", but there is "dike/river"`,
-		head + "dike/Br\xfccke,1799999880,1":                                    "not text in UTF-8",
+		" \n":                            "the body is empty",
+		"date,level\n1,2":                "line 1: the columns are",
+		"time,dike/river,dike/river\n":   "line 1: there are two columns",
+		"time,sea\n":                     `line 1: there is no instrument "sea"`,
+		head + "dike/RIVER,1799999880,1": `line 3: there is no instrument "dike/RIVER", but there is "dike/river"`,
 		head + "dike/river,2027-01-15 07:00:00,1":                               "line 3: the time \"2027-01-15 07:00:00\" is neither one with its zone",
 		head + "dike/river,20270115,1":                                          "line 3: the time",
 		head + "dike/river,1799999880000,1":                                     "not milliseconds",

@@ -4,7 +4,7 @@
 //
 // ReadFile reads a whole file for a scenario. A Follower reads one that grows, for `levee feed`.
 //
-// Text is UTF-8, or has a byte order mark. A refusal that comes of another encoding says so.
+// Text is UTF-8 or Windows-1252, or has a byte order mark.
 //
 // # What is a gap, and what is refused
 //

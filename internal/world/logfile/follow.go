@@ -10,8 +10,9 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"example.com/levee/internal/platform/plaintext"
 )
 
 const (
@@ -75,7 +76,7 @@ func Follow(path string, columns []Column) (*Follower, error) {
 }
 
 func (f *Follower) open() (err error) {
-	r := reading{decoder: unicode.BOMOverride(unicode.UTF8.NewDecoder()), specs: make([]Spec, len(f.columns))}
+	r := reading{decoder: plaintext.Decoder(), specs: make([]Spec, len(f.columns))}
 	for i, c := range f.columns {
 		if r.specs[i], err = c.spec(); err != nil {
 			return inFlags(err)
@@ -179,7 +180,7 @@ func (f *Follower) take(raw []byte, last, finished bool) (Piece, error) {
 // wholeLines returns the lines that some further bytes complete.
 func (r *reading) wholeLines(raw []byte, last bool) (string, error) {
 	raw = append(r.undecoded, raw...)
-	decoded := make([]byte, 3*len(raw)) // an invalid byte becomes three
+	decoded := make([]byte, 3*len(raw)) // one byte can become three
 	written, read, err := r.decoder.Transform(decoded, raw, last)
 	if err != nil && !errors.Is(err, transform.ErrShortSrc) {
 		return "", err

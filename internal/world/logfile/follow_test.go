@@ -79,7 +79,7 @@ func TestAFileThatGrowsByAnyBytesGivesEachRowOnce(t *testing.T) {
 		text += fmt.Sprintf("\"2026-10-25 %s:00\",%d,%s,4.5\r\n", clock, i, []string{`"NAN"`, "11.76", "11.8", "12", "12.25", "12.5"}[i])
 	}
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
-	for seed, text := range []string{text, "\ufeff" + text, utf16, text, utf16} {
+	for seed, text := range []string{text, "\ufeff" + text, utf16, strings.ReplaceAll(text, "°", "\xb0"), utf16} {
 		random, f := rand.New(rand.NewPCG(uint64(seed), 0)), follow(t, "", stage("Europe/Amsterdam"))
 		for text != "" {
 			n := min(len(text), 1+random.IntN(1+20*(seed/3)))

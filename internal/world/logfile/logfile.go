@@ -10,10 +10,12 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"example.com/levee/internal/platform/plaintext"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -165,7 +167,11 @@ func readColumn(path string, spec *Spec) ([]Sample, error) {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(unicode.UTF8.NewDecoder())), maxSize+1))
+	decoder := plaintext.Decoder()
+	if strings.ContainsRune(spec.Column+spec.TimeColumn+spec.DateColumn, utf8.RuneError) { // as a network's scenario had to name it up to 0.6.0
+		decoder = unicode.BOMOverride(unicode.UTF8.NewDecoder())
+	}
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, decoder), maxSize+1))
 	if err != nil {
 		return nil, err
 	}

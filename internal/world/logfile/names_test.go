@@ -68,21 +68,22 @@ func TestARefusalNamesItsCause(t *testing.T) {
 		return encoded
 	}
 	unmarked, _ := unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String("time;P" + twoRows)
-	const encoding = "encoding is not UTF-8"
 	for name, c := range map[string]struct{ text, column, timeColumn, want string }{
-		"a name in Windows-1252":   {western("time;Höhe" + twoRows), "Höhe", "", encoding},
-		"a time's name":            {western("Durée;P" + twoRows), "P", "Durée", encoding},
-		"a unit":                   {western("time;P\n;kg/cm²" + twoRows), "P", "", encoding},
-		"a unit in a remark":       {western("Unit: kg/cm²\ntime;P" + twoRows), "P", "", encoding},
-		"a minus":                  {western("time;P" + twoRows + "2024-01-01 02:00;–0.25\n"), "P", "", encoding},
-		"another column's name":    {western("time;P;T °C" + twoRows), "P", "", "=0.26"},
-		"UTF-16 with no mark":      {unmarked, "P", "", "not UTF-8 text"},
-		"a workbook":               {"PK\x03\x04\x14\x00\x06\x00", "P", "", "may be a workbook"},
-		"a column by number alone": {"time;P" + twoRows, "2", "", "give time_column as one too"},
-		"a wrong time_column":      {"time;P" + twoRows, "P", "Zeit", `no column "Zeit"`},
-		"a header far down":        {strings.Repeat("note\n", headerLines) + "time;P" + twoRows, "P", "", "in the first 1000 lines"},
-		"a unit in the cell":       {"time;P" + twoRows + "2024-01-01 02:00;0.27 kPa\n", "P", "", "is not a number alone"},
-		"a spreadsheet's error":    {"time;P" + twoRows + "2024-01-01 02:00;#DIV/0!\n", "P", "", "is not a number: "},
+		"a name in Windows-1252":     {western("time;Höhe" + twoRows), "Höhe", "", "=0.26"},
+		"that name as 0.6.0 read it": {western("time;Höhe" + twoRows), "H\ufffdhe", "", "=0.26"},
+		"a name that was lost":       {"time;H\ufffdhe" + twoRows, "Höhe", "", "has lost characters"},
+		"a time's name":              {western("Durée;P" + twoRows), "P", "Durée", "=0.26"},
+		"a unit":                     {western("time;P\n;kg/cm²" + twoRows), "P", "", "in kg/cm², but the scenario says kPa"},
+		"a unit in a remark":         {western("Unit: kg/cm²\ntime;P" + twoRows), "P", "", "in kg/cm², but the scenario says kPa"},
+		"a minus":                    {western("time;P" + twoRows + "2024-01-01 02:00;–0.25\n"), "P", "", `"–0.25" is not a number`},
+		"another column's name":      {western("time;P;T °C" + twoRows), "P", "", "=0.26"},
+		"UTF-16 with no mark":        {unmarked, "P", "", "not UTF-8 text"},
+		"a workbook":                 {"PK\x03\x04\x14\x00\x06\x00", "P", "", "may be a workbook"},
+		"a column by number alone":   {"time;P" + twoRows, "2", "", "give time_column as one too"},
+		"a wrong time_column":        {"time;P" + twoRows, "P", "Zeit", `no column "Zeit"`},
+		"a header far down":          {strings.Repeat("note\n", headerLines) + "time;P" + twoRows, "P", "", "in the first 1000 lines"},
+		"a unit in the cell":         {"time;P" + twoRows + "2024-01-01 02:00;0.27 kPa\n", "P", "", "is not a number alone"},
+		"a spreadsheet's error":      {"time;P" + twoRows + "2024-01-01 02:00;#DIV/0!\n", "P", "", "is not a number: "},
 	} {
 		got, err := read(t, c.text, Spec{Column: c.column, TimeColumn: c.timeColumn, Unit: "kPa", Zone: "UTC"})
 		if !strings.Contains(fmt.Sprint(got, err), c.want) {
