@@ -42,6 +42,7 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 	cmd.Flags().BoolVar(&options.Breaks, "breaks", false, "give every seed several levees")
 	cmd.Flags().BoolVar(&options.Takeover, "takeover", false, "give every seed standbys, and take a shard's replicas away")
 	cmd.Flags().BoolVar(&options.Divided, "divided", false, "play each network in parts, as levee sim does a large one")
+	cmd.Flags().BoolVar(&options.Posts, "posts", false, "have instruments post and ask under each seed's faults")
 	cmd.MarkFlagsMutuallyExclusive("overload", "outage", "takeover", "breaks")
 	cmd.Flags().BoolVar(&show, "show", false, "print the seed's scenario and run nothing")
 	cmd.Flags().BoolVar(&shrink, "shrink", false, "print the seed's scenario without the faults and attackers that its failure does not need")
@@ -106,6 +107,9 @@ Given files that --show or --shrink printed, it runs those in place of seeds.`,
 		}
 		if options.Overload {
 			replay += " --overload"
+		}
+		if options.Posts {
+			replay += " --posts"
 		}
 		if options.Divided {
 			replay += " --divided"

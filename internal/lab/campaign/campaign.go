@@ -34,6 +34,9 @@ type Options struct {
 	// Divided plays each network in parts, as the simulator does a large one. It is off because links between parts are slower,
 	// and so is the campaign. Turn it on after changing the simulator. See journal/simulating-in-parts.md.
 	Divided bool
+	// Posts has instruments post and ask under every seed's faults, but an overload's. It is off because the
+	// traffic makes each seed another run than the one that was saved. Turn it on after changing the office logs. See journal/instruments.md.
+	Posts bool
 	// Saved scenarios, if there are any, are run in place of the seeds. See Load.
 	Saved []*scenario.Scenario
 	// Workers is how many seeds run side by side: one a core if 0.
@@ -58,6 +61,7 @@ type Report struct {
 	PartsWhileDown int               `json:"parts_while_down"`
 	Withheld       int               `json:"withheld_gaps"`
 	Receipts       int               `json:"receipts"`
+	Posts          PostCounts        `json:"posts,omitzero"`
 	// FalseAlarms lists the seeds with a misbehaviour alarm far from any
 	// attacker. The detector is statistical, so these are no failures.
 	FalseAlarms []uint64 `json:"seeds_with_false_alarms"`
@@ -168,6 +172,7 @@ func (r *Report) add(sc *scenario.Scenario, o Outcome) {
 	r.PartsWhileDown += v.PartsWhileDown
 	r.Withheld += v.Withheld
 	r.Receipts += o.Receipts
+	r.Posts.add(o.Posts)
 	for label, n := range v.Parts {
 		r.Parts[label] += n
 	}
@@ -195,6 +200,9 @@ func (r *Report) String() string {
 	b.WriteString(check.Line("drawn", "%d faults and attackers of %d kinds", drawn, len(r.Drawn)))
 	b.WriteString(check.Line("checked", "%d answers, %d stream labels, %d rows, %d receipts, %d parts of nodes that were down, %d withheld gaps",
 		r.Answers, r.StreamLabels, r.Rows, r.Receipts, r.PartsWhileDown, r.Withheld))
+	if p := r.Posts; p.Confirmed > 0 {
+		b.WriteString(check.Line("posts", "%d confirmed, %d of them lost beyond the promises; %d answers, and %d unavailable", p.Confirmed, p.Excused, p.Answers, p.Doubted))
+	}
 	b.WriteString(check.Line("parts", "%s", check.LabelShares(r.Parts)))
 	b.WriteString(check.Line("false alarms", "in %d seeds %v", len(r.FalseAlarms), firstFew(r.FalseAlarms)))
 	return b.String()

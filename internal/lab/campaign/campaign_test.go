@@ -28,6 +28,19 @@ func TestShortCampaign(t *testing.T) {
 	}
 }
 
+func TestNoConfirmedPostIsLostInAShortCampaign(t *testing.T) {
+	report, err := Run(t.Context(), Options{First: 1, Seeds: 8, Posts: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, failed := range report.Failed {
+		t.Error(failed)
+	}
+	if p := report.Posts; p.Confirmed < 1000 || p.Excused > 0 || p.Answers < 1000 || p.Doubted == 0 {
+		t.Errorf("the campaign checked too little:\n%v", report)
+	}
+}
+
 func TestSeedsDrawEveryFaultAndAttackerAndEndThemInTime(t *testing.T) {
 	drawn := map[any]bool{}
 	for seed := range uint64(2000) {

@@ -130,6 +130,9 @@ var poorSiteUnnoticed = []edit{
 // narrowPlants show only within one round trip, or once a second guard has gone too, so the
 // campaign does not find them. Their caughtBy is the package and the name of a test that must fail.
 var narrowPlants = []plant{
+	{"posts/confirmed-on-one-disk", "lab/campaign TestNoConfirmedPostIsLostInAShortCampaign", []edit{{"shard/office/bulk.go", "if confirmed != nil {", "if confirmed != nil {\no.AfterSync(func() { confirmed(true) })"}}},
+	{"posts/never-in-doubt", "lab/campaign TestNoConfirmedPostIsLostInAShortCampaign", []edit{{"shard/control/instruments.go", "l.node, l.RecordsInDoubt(subregions)", "l.node, []int{}"}}},
+	{"posts/packs-drop-a-batch", "lab/campaign TestNoConfirmedPostIsLostInAShortCampaign", []edit{{"shard/posts/packing.go", "r.count += r.readings.Add(record.Posted)", "r.count += r.readings.Add(record.Posted[:min(len(record.Posted), int(b.Head.Seq%20))])"}}},
 	{"danger/judged-by-a-time-that-ran-ahead", "run/sim TestAlarmsAreOnTimeAfterServersWereAllFastWithNoSensorHeard", []edit{
 		{"alarm/watch/danger_monitor.go", "date: w.clock.Date(),", "date: w.clock.Now(),"},
 		{"shard/control/schedule.go", "n.watchOverrun()", ""},

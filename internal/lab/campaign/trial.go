@@ -49,6 +49,8 @@ type Outcome struct {
 	Verdict *check.Result `json:"-"`
 	// Receipts counts the acknowledged readings that were looked for on the disks.
 	Receipts int `json:"-"`
+	// Posts is zero unless the run had instruments.
+	Posts PostCounts `json:"-"`
 }
 
 // trial is one scenario's run, with the checks that need a look inside it.
@@ -78,6 +80,8 @@ type trial struct {
 	// settled is how far each subregion's log had got in time to be sealed by the end.
 	settled     []signedlog.Vector
 	secondLooks []secondLook
+	// postings is nil unless the run has instruments.
+	postings *postings
 }
 
 // Try runs a scenario that Draw made, and checks it.
@@ -105,6 +109,9 @@ func (o Options) Try(ctx context.Context, sc *scenario.Scenario) (Outcome, error
 	if err == nil && isOverload(sc) {
 		err = t.runOverload(ctx, sc)
 	} else if err == nil {
+		if o.Posts {
+			t.beginPosts(sc)
+		}
 		err = t.run(ctx, sc)
 	}
 	if err != nil && ctx.Err() == nil {
@@ -173,7 +180,7 @@ func (t *trial) run(ctx context.Context, sc *scenario.Scenario) error {
 	t.checkActions()
 	t.checkExpiry()
 	t.checkSealing()
-	if err := cmp.Or(t.checkLabels(ctx, sc), t.checkAgreement(ctx), t.checkCopies(ctx), t.lookAgain(ctx), t.clearAgain(ctx, sc), t.lookAgain(ctx), t.checkReadings(ctx, sc)); err != nil {
+	if err := cmp.Or(t.checkLabels(ctx, sc), t.checkAgreement(ctx), t.checkCopies(ctx), t.lookAgain(ctx), t.clearAgain(ctx, sc), t.lookAgain(ctx), t.checkReadings(ctx, sc), t.checkPosts(ctx)); err != nil {
 		return err
 	}
 	t.conclude()
