@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -124,8 +125,17 @@ type InstrumentQuery struct {
 	Quantity   string
 	Subregions Subregions
 	Window
-	// Step, unless it is 0, has the readings summed up in steps of that length, which count from midnight UTC.
-	Step time.Duration
+	// Step, such as "15m", "1d" or "1mo", has the readings summed up. The steps follow the clocks and calendar of Zone, or else of UTC.
+	Step, Zone string
+}
+
+// Calendar returns the steps, as those of a series of sensors are asked for. The query must have a Step.
+func (q InstrumentQuery) Calendar() (SeriesQuery, error) {
+	steps := SeriesQuery{Zone: cmp.Or(q.Zone, "UTC")}
+	if err := steps.setStep(q.Step); err != nil {
+		return steps, fmt.Errorf("step=%.200s: %w", q.Step, err)
+	}
+	return steps, steps.checkCalendar()
 }
 
 // Values returns the query as URL parameters.
@@ -134,21 +144,20 @@ func (q InstrumentQuery) Values() url.Values {
 	if len(q.Names) > 0 {
 		v.Set("names", strings.Join(q.Names, ","))
 	}
-	if q.Quantity != "" {
-		v.Set("quantity", q.Quantity)
+	for name, value := range map[string]string{"quantity": q.Quantity, "step": q.Step, "zone": q.Zone} {
+		if value != "" {
+			v.Set(name, value)
+		}
 	}
 	if len(q.Subregions) > 0 {
 		v.Set("subregions", q.Subregions.String())
-	}
-	if q.Step != 0 {
-		v.Set("step", q.Step.String())
 	}
 	return v
 }
 
 // ParseInstrumentQuery is the inverse of Values, but leaves out the subregions, which may have names. No parameter need be given.
 func ParseInstrumentQuery(v url.Values) (q InstrumentQuery, err error) {
-	for _, name := range [...]string{"names", "quantity"} {
+	for _, name := range [...]string{"names", "quantity", "step", "zone"} {
 		if v.Has(name) && v.Get(name) == "" {
 			return q, fmt.Errorf("%s is empty: give it a value, or leave it out", name)
 		}
@@ -156,10 +165,12 @@ func ParseInstrumentQuery(v url.Values) (q InstrumentQuery, err error) {
 	if q.Quantity = v.Get("quantity"); v.Has("names") {
 		q.Names = strings.Split(v.Get("names"), ",")
 	}
-	if v.Has("step") {
-		if q.Step, err = ParseDuration(v.Get("step")); err != nil || q.Step < time.Minute || q.Step%time.Second != 0 {
-			return q, errors.New("step: use a minute or more in whole seconds, such as 15m, 1h or 1d")
+	if q.Step, q.Zone = v.Get("step"), v.Get("zone"); q.Step != "" {
+		if _, err := q.Calendar(); err != nil {
+			return q, err
 		}
+	} else if q.Zone != "" {
+		return q, errors.New("a zone is that of the steps: give step too")
 	}
 	q.Window, err = ParseWindow(v)
 	return q, err

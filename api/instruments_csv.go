@@ -40,7 +40,7 @@ func (p *InstrumentPart) Rows() iter.Seq[InstrumentRow] {
 
 // CSVHeader returns the first line of the query's answer as CSV.
 func (q InstrumentQuery) CSVHeader() string {
-	if q.Step != 0 {
+	if q.Step != "" {
 		return "instrument,quantity,unit,km,witnessed,label,from,to,count,missing,min,mean,max\n"
 	}
 	return "instrument,quantity,unit,km,witnessed,label,time,value,gap\n"

@@ -464,7 +464,8 @@ paths:
         - $ref: "#/components/parameters/last"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
-        - {name: step, in: query, description: "Sum the readings up in steps of this length, counted from midnight UTC.", example: 1h, schema: {type: string}}
+        - {name: step, in: query, description: "Sum the readings up in steps of whole minutes that divide a day, or of days, weeks (`1w`), months (`1mo`) or years.", example: 1h, schema: {type: string}}
+        - {name: zone, in: query, description: "The zone at whose hours and midnights the steps end.", example: Europe/Amsterdam, schema: {type: string, default: UTC}}
         - {name: format, in: query, description: "CSV has a row for each reading and each missing one, or for each step, with its label.", schema: {type: string, enum: [json, csv], default: json}}
       responses:
         "200":

@@ -11,7 +11,7 @@ import (
 
 // Instruments lists those that a query's names, quantity and subregions choose, with how each stands.
 func (c *Client) Instruments(ctx context.Context, q api.InstrumentQuery) (*api.Instruments, error) {
-	q.Window, q.Step = api.Window{}, 0
+	q.Window, q.Step, q.Zone = api.Window{}, "", ""
 	return get[api.Instruments](ctx, c, "/v1/instruments", q.Subregions, q.Values())
 }
 

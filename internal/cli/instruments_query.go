@@ -34,16 +34,21 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 	}
 	scope := addScopeFlags(cmd, "1d", "where")
 	quantity := cmd.Flags().String("quantity", "", "only instruments that measure this, such as level")
-	step := cmd.Flags().String("step", "", "sum the readings up in steps of this `duration`, counted from midnight UTC")
+	step := cmd.Flags().String("step", "", "sum the readings up in steps of this `length`, such as 15m, 1d, 1w or 1mo")
+	zone := cmd.Flags().String("zone", "", "end the steps at the hours and midnights of this time `zone`, and read --from and --to in it (default UTC)")
 	asCSV := cmd.Flags().Bool("csv", false, "print a row for each reading and each missing one, with its label")
 	follow := cmd.Flags().Bool("follow", false, "go on to print what is new")
 	for _, other := range []string{"step", "csv", "from", "to"} {
 		cmd.MarkFlagsMutuallyExclusive("follow", other)
 	}
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, names []string, c *client.Client) error {
-		q, err := api.ParseInstrumentQuery(setGiven(url.Values{}, map[string]string{"names": strings.Join(names, ","), "quantity": *quantity, "step": *step}))
+		q, err := api.ParseInstrumentQuery(setGiven(url.Values{}, map[string]string{"names": strings.Join(names, ","), "quantity": *quantity, "step": *step, "zone": *zone}))
 		if err != nil {
 			return usageError(err)
+		}
+		if in, err := api.ParseZone(*zone); err == nil { // a bad one has just been refused
+			scope.from.in(in)
+			scope.to.in(in)
 		}
 		if q.Window, q.Subregions, err = scope.resolve(cmd.Context(), c); err != nil {
 			return err
@@ -73,11 +78,11 @@ Exit status: 0 complete, 3 gaps-explained, 4 suspect, 5 unavailable, 1 error, 2 
 	return cmd
 }
 
-// printInstrumentsCSV prints any number of rows. What is too much for one answer it asks for in halves, and each row has its half's label.
+// printInstrumentsCSV prints any number of readings. What is too much for one answer it asks for in halves, and each row has its half's label.
 func printInstrumentsCSV(cmd *cobra.Command, c *client.Client, q api.InstrumentQuery) error {
 	header, label := q.CSVHeader(), api.Label("")
 	err := eachInstrumentAnswer(cmd.Context(), c, q, func(a *api.InstrumentAnswer) error {
-		_, err := cmd.OutOrStdout().Write(a.AppendCSV([]byte(header), q.Step != 0))
+		_, err := cmd.OutOrStdout().Write(a.AppendCSV([]byte(header), q.Step != ""))
 		header = ""
 		for _, p := range a.Instruments {
 			label = cmp.Or(label, p.Label).Worse(p.Label)
@@ -94,9 +99,8 @@ func eachInstrumentAnswer(ctx context.Context, c *client.Client, q api.Instrumen
 	}
 	now := api.TimeOf(time.Now())
 	q.Window = q.At(now)
-	grain := api.Time(max(q.Step, time.Minute).Milliseconds())
-	middle := (q.From + min(cmp.Or(q.To, now), now)) / 2 / grain * grain
-	if p := refusal(err); p == nil || p.Type != api.TooManyProblem || middle <= q.From {
+	middle := (q.From + min(cmp.Or(q.To, now), now)) / 2
+	if p := refusal(err); p == nil || p.Type != api.TooManyProblem || middle <= q.From || q.Step != "" { // a cut would split a step
 		return err
 	}
 	early, late := q, q

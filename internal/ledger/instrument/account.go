@@ -3,7 +3,7 @@ package instrument
 import (
 	"errors"
 	"fmt"
-	"time"
+	"slices"
 
 	"example.com/levee/api"
 )
@@ -12,7 +12,8 @@ import (
 type Question struct {
 	// The window is From < time <= To. Now is the present, by a clock that has been checked.
 	From, To, Now api.Time
-	Step          time.Duration
+	// Borders, unless it is nil, has the readings summed up. The steps lie between each and the next, within the window.
+	Borders []api.Time `json:",omitempty"`
 }
 
 // ErrTooMany means that a part has more rows than it was allowed.
@@ -20,22 +21,30 @@ var ErrTooMany = errors.New("too many rows")
 
 // Rows returns how many an instrument's part has if it has reported as it owes.
 func (q Question) Rows(in *api.Instrument) int {
-	if q.Step == 0 {
+	if q.Borders == nil {
 		return Slots(in, q.From, min(q.To, q.Now))
 	}
 	first, last := q.steps(in)
-	return int(max(0, last-first+1))
+	return max(0, last-first+1)
 }
 
-// stepOf returns the number of the step that holds a time.
-func (q Question) stepOf(t api.Time) int64 { return floorDiv(int64(t)-1, q.Step.Milliseconds()) }
+// stepOf returns the number of the step that holds a time. It is out of their range if none does.
+func (q Question) stepOf(t api.Time) int {
+	after, _ := slices.BinarySearch(q.Borders, t)
+	return after - 1
+}
 
-// steps returns the first and the last in which the instrument can have a reading.
-func (q Question) steps(in *api.Instrument) (first, last int64) {
+// Reach returns the part of the window in which an instrument can have a reading.
+func (q Question) Reach(in *api.Instrument) (from, to api.Time) {
 	s := scheduleOf(in)
 	half := api.Time(s.interval / 2 * 1000)
-	end := min(q.To, q.Now+api.Time(api.MaxPostLead.Milliseconds()), s.timeOf(s.last)+half)
-	return q.stepOf(max(q.From+1, in.From-half)), q.stepOf(end)
+	return max(q.From, in.From-half-1), min(q.To, q.Now+api.Time(api.MaxPostLead.Milliseconds()), s.timeOf(s.last)+half)
+}
+
+// steps returns the first and the last within the instrument's Reach.
+func (q Question) steps(in *api.Instrument) (first, last int) {
+	from, to := q.Reach(in)
+	return max(0, q.stepOf(from+1)), min(q.stepOf(to), len(q.Borders)-2)
 }
 
 // Unanswered returns the part of an instrument about which nothing is known.
@@ -98,7 +107,7 @@ type account struct {
 	// previous is the second of the last value.
 	previous int64
 	// firstStep is the number of the first of the Steps, and totals has one for each.
-	firstStep int64
+	firstStep int
 	totals    []total
 }
 
@@ -109,13 +118,12 @@ type total struct {
 
 func (a *account) beginSteps() {
 	q := a.question
-	if q.Step == 0 {
+	if q.Borders == nil {
 		return
 	}
 	first, last := q.steps(&a.Instrument)
-	length := api.Time(q.Step.Milliseconds())
 	for n := first; n <= last; n++ {
-		a.Steps = append(a.Steps, api.InstrumentStep{From: max(q.From, api.Time(n)*length), To: min(q.To, api.Time(n+1)*length)})
+		a.Steps = append(a.Steps, api.InstrumentStep{From: q.Borders[n], To: q.Borders[n+1]})
 	}
 	a.firstStep, a.totals = first, make([]total, len(a.Steps))
 }
@@ -137,9 +145,9 @@ func (a *account) take(r Reading) {
 	if n := len(a.Conflicts); conflict && (n == 0 || a.Conflicts[n-1] != r.Time()) {
 		a.Conflicts = append(a.Conflicts, r.Time())
 	}
-	if a.previous = r.Second; a.question.Step == 0 {
+	if a.previous = r.Second; a.question.Borders == nil {
 		a.Readings = append(a.Readings, api.InstrumentReading{Time: r.Time(), Value: r.Value})
-	} else if i := a.question.stepOf(r.Time()) - a.firstStep; i < int64(len(a.Steps)) { // a later one was taken by a faster clock
+	} else if i := a.question.stepOf(r.Time()) - a.firstStep; i < len(a.Steps) { // a later one was taken by a faster clock
 		a.Steps[i].Count++
 		a.totals[i].add(r.Value, a.Steps[i].Count == 1, conflict)
 	}
@@ -172,7 +180,7 @@ func (a *account) miss(first, last int64, cause api.Cause) {
 	}
 	s, count := a.schedule, int(last-first+1)
 	a.Missing += count
-	if a.question.Step != 0 {
+	if a.question.Borders != nil {
 		for first <= last {
 			step := &a.Steps[a.question.stepOf(s.timeOf(first))-a.firstStep]
 			end := min(last, s.lastBy(step.To))

@@ -144,7 +144,10 @@ func TestAnAccountAgreesWithAPlainModel(t *testing.T) {
 			t.Fatalf("seed %d: %v, %+v\nwant %s with %d of %d missing, and %v", seed, err, part, label, missing, due, rows)
 		}
 
-		q.Step = time.Duration(60+random.Int64N(5*interval)) * time.Second
+		for border := q.From; border < q.To; border += 1 + api.Time(random.Int64N(5000*interval)) {
+			q.Borders = append(q.Borders, border)
+		}
+		q.Borders = append(q.Borders, q.To)
 		series, _ := table.Account(in, q, "", 0)
 		for _, step := range series.Steps {
 			want := api.InstrumentStep{From: step.From, To: step.To}
@@ -170,10 +173,10 @@ func TestAnAccountAgreesWithAPlainModel(t *testing.T) {
 func TestATableInDoubtCallsNothingMissingOrComplete(t *testing.T) {
 	in := gauge(time.Minute, 0)
 	table := tableOf(in, []Reading{{epoch, 1}, {epoch + 120, 3}})
-	for _, step := range []time.Duration{0, time.Minute} {
-		part, err := table.Account(in, Question{From: epoch*1000 - 1, To: (epoch + 120) * 1000, Now: (epoch + 600) * 1000, Step: step}, "cut off", 10)
+	for _, borders := range [][]api.Time{nil, {epoch*1000 - 1, (epoch + 60) * 1000, (epoch + 120) * 1000}} {
+		part, err := table.Account(in, Question{From: epoch*1000 - 1, To: (epoch + 120) * 1000, Now: (epoch + 600) * 1000, Borders: borders}, "cut off", 10)
 		vouched := func(s api.InstrumentStep) bool { return s.Label != api.Unavailable || s.Missing > 0 }
-		if err != nil || part.Label != api.Unavailable || part.Missing+len(part.Gaps) > 0 || slices.ContainsFunc(part.Steps, vouched) || step == 0 && len(part.Readings) != 2 {
+		if err != nil || part.Label != api.Unavailable || part.Missing+len(part.Gaps) > 0 || slices.ContainsFunc(part.Steps, vouched) || borders == nil && len(part.Readings) != 2 {
 			t.Errorf("%+v, %v", part, err)
 		}
 	}

@@ -31,10 +31,6 @@ func usualLength(q api.SeriesQuery) time.Duration {
 
 // followCalendar gives a series whose window is fixed the steps that were asked for, in their zone.
 func (s *Series) followCalendar(plan *roster.Plan, asked api.SeriesQuery) error {
-	zone, err := api.ParseZone(asked.Zone)
-	if err != nil {
-		return err
-	}
 	if usualLength(asked) == 0 {
 		round := api.SeriesQuery{Step: s.roundStep()}
 		for i := 0; i < len(roundCalendars) && s.roundStep() > day && (i == 0 || !s.fits(usualLength(round))); i++ {
@@ -43,22 +39,33 @@ func (s *Series) followCalendar(plan *roster.Plan, asked api.SeriesQuery) error 
 		asked.Step, asked.Months = round.Step, round.Months
 	}
 	s.length, s.step = usualLength(asked), asked.StepText()
-	if steps := s.To.Sub(s.From) / s.length; steps > api.MaxCalendarSteps {
-		return fmt.Errorf("that is %d steps of %s, and a series in a zone may have %d for each subregion: use a longer step or a shorter window", int64(steps), s.step, api.MaxCalendarSteps)
+	ends, err := CalendarEnds(asked, s.From.Stamp(), s.To.Stamp())
+	s.Stepping.Periods, s.Stepping.Ends = roster.Period(min(s.length, roster.Lifetime)/plan.Period), nil
+	for _, end := range ends {
+		s.Stepping.Ends = append(s.Stepping.Ends, roster.TimeOf(end.UTC()))
+	}
+	return err
+}
+
+// CalendarEnds returns those of the steps of a window, in a zone. The last is the window's own.
+func CalendarEnds(asked api.SeriesQuery, from, to api.Time) (ends []api.Time, _ error) {
+	zone, err := api.ParseZone(asked.Zone)
+	if err != nil {
+		return nil, err
+	}
+	end := from.UTC()
+	if steps := to.UTC().Sub(end) / usualLength(asked); steps > api.MaxCalendarSteps {
+		return nil, fmt.Errorf("that is %d steps of %s, and a series in a zone may have %d: use a longer step or a shorter window", int64(steps), asked.StepText(), api.MaxCalendarSteps)
 	}
 	c := calendar{zone: zone, months: asked.Months, step: asked.Step}
-	end := s.From.Stamp().UTC()
 	if c.origin = c.wallAt(end).Truncate(day); c.step%api.Week == 0 {
 		c.origin = c.origin.Truncate(api.Week) // the zero time is a Monday
 	}
-	s.Stepping.Periods, s.Stepping.Ends = roster.Period(min(s.length, roster.Lifetime)/plan.Period), nil
-	for last := s.To.Stamp().UTC(); end.Before(last); {
-		if end = c.endAfter(end); end.After(last) {
-			end = last
-		}
-		s.Stepping.Ends = append(s.Stepping.Ends, roster.TimeOf(end))
+	for end.Before(to.UTC()) {
+		end = c.endAfter(end)
+		ends = append(ends, min(api.TimeOf(end), to))
 	}
-	return nil
+	return ends, nil
 }
 
 func (c *calendar) wallAt(t time.Time) time.Time {

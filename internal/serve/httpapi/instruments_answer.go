@@ -13,6 +13,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/ledger/instrument"
+	"example.com/levee/internal/ledger/query"
 )
 
 const (
@@ -71,10 +72,19 @@ func subregionsOfInstruments(some []api.Instrument) []int {
 	return slices.Sorted(maps.Keys(holding))
 }
 
+// refuseUnplanned takes the subregions of some instruments, in order. One may have been declared under a growth that this process has yet to take up.
+func (s *Server) refuseUnplanned(subregions []int) error {
+	if n := len(subregions); n > 0 && subregions[n-1] >= s.Plan.Subregions() {
+		return problem(http.StatusServiceUnavailable, "%v has no subregion %d, where an instrument is declared: try again shortly or, if that growth was void, remove the instrument", s.addr(), subregions[n-1])
+	}
+	return nil
+}
+
 // subregionsOfNames returns those that hold some instruments, which have commas between them. There is at least one.
 func (s *Server) subregionsOfNames(names string) ([]int, error) {
 	chosen, err := s.chooseInstruments(api.InstrumentQuery{Names: strings.Split(names, ",")})
-	return subregionsOfInstruments(chosen), err
+	subregions := subregionsOfInstruments(chosen)
+	return subregions, cmp.Or(err, s.refuseUnplanned(subregions))
 }
 
 // instrumentsAsked is one shard's share of a question. It has the declarations, so that the shard need not have heard of them yet.
@@ -87,14 +97,18 @@ type instrumentsAsked struct {
 
 // askEachShard returns what the shards say of some instruments, in the same order. lacking stands in for the reply of one that gives none.
 func askEachShard[Part any](s *Server, c *call, op shardCall[instrumentsAsked, []Part], all instrumentsAsked, patience time.Duration, lacking func(*api.Instrument, error) Part) ([]Part, error) {
+	subregions := subregionsOfInstruments(all.Instruments)
+	if err := s.refuseUnplanned(subregions); err != nil {
+		return nil, err
+	}
 	byShard := map[int][]api.Instrument{}
 	for _, in := range all.Instruments {
 		byShard[s.Plan.ShardOf(in.Subregion)] = append(byShard[s.Plan.ShardOf(in.Subregion)], in)
 	}
 	c.permit.Rest()
 	shares := map[int]*splitCall[[]Part]{}
-	for _, share := range op.across(s, c, subregionsOfInstruments(all.Instruments), s.peers.Patience+patience, func(subregions []int) instrumentsAsked {
-		return instrumentsAsked{byShard[s.Plan.ShardOf(subregions[0])], all.Question, all.Most}
+	for _, share := range op.across(s, c, subregions, s.peers.Patience+patience, func(some []int) instrumentsAsked {
+		return instrumentsAsked{byShard[s.Plan.ShardOf(some[0])], all.Question, all.Most}
 	}) {
 		if p := asProblem(share.err); share.err != nil && share.Shard == s.shard || p != nil && (!p.Temporary() || p.Type == api.OverloadProblem) {
 			return nil, share.err
@@ -116,7 +130,7 @@ func askEachShard[Part any](s *Server, c *call, op shardCall[instrumentsAsked, [
 // It says of each subregion why its table may lack a post that was confirmed before the call, if it may.
 func (s *Server) postsInDoubt(c *call, some []api.Instrument) (map[int]string, error) {
 	subregions := subregionsOfInstruments(some)
-	if err := s.owns(subregions...); err != nil {
+	if err := cmp.Or(s.refuseUnplanned(subregions), s.owns(subregions...)); err != nil {
 		return nil, err
 	}
 	c.permit.Rest()
@@ -166,9 +180,14 @@ func (s *Server) instrumentAnswer(c *call, q api.InstrumentQuery, now api.Time, 
 	if err != nil {
 		return nil, err
 	}
-	question := instrument.Question{From: window.From, To: cmp.Or(window.To, now), Now: now, Step: q.Step}
+	question := instrument.Question{From: window.From, To: cmp.Or(window.To, now), Now: now}
 	if q.Names == nil { // one that has ended would otherwise make every later answer unavailable
 		chosen = slices.DeleteFunc(chosen, func(in api.Instrument) bool { return !instrument.Overlaps(&in, question.From, question.To) })
+	}
+	if q.Step != "" {
+		if question.Borders, err = bordersOf(q, question, chosen); err != nil {
+			return nil, badRequest(err)
+		}
 	}
 	rows, slots := 0, 0
 	for i := range chosen {
@@ -197,8 +216,23 @@ func (s *Server) instrumentAnswer(c *call, q api.InstrumentQuery, now api.Time, 
 	return a, err
 }
 
+// bordersOf returns those of a query's steps, for as much of the window as any of its instruments can have a reading in.
+func bordersOf(q api.InstrumentQuery, question instrument.Question, chosen []api.Instrument) ([]api.Time, error) {
+	steps, err := q.Calendar()
+	if err != nil {
+		return nil, err
+	}
+	first, last := question.To, question.From
+	for i := range chosen {
+		from, to := question.Reach(&chosen[i])
+		first, last = min(first, from), max(last, to)
+	}
+	ends, err := query.CalendarEnds(steps, first, last)
+	return append([]api.Time{first}, ends...), err
+}
+
 func (s *Server) instrumentReadings(c *call) error {
-	q, params, err := s.readInstrumentQuery(c, "last", "from", "to", "step", "format")
+	q, params, err := s.readInstrumentQuery(c, "last", "from", "to", "step", "zone", "format")
 	if err != nil {
 		return err
 	}
@@ -216,7 +250,7 @@ func (s *Server) instrumentReadings(c *call) error {
 	if c.header().Set(api.LabelHeader, string(a.Label)); format == "json" {
 		return c.writeJSON(http.StatusOK, a)
 	}
-	text := a.AppendCSV([]byte(q.CSVHeader()), q.Step != 0)
+	text := a.AppendCSV([]byte(q.CSVHeader()), q.Step != "")
 	if err := c.permit.Hold(int64(cap(text))); err != nil {
 		return err
 	}

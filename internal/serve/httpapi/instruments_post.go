@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
@@ -46,7 +47,7 @@ func (s *Server) post(c *call) error {
 		return problem(http.StatusBadRequest, "%v. Nothing was stored", err)
 	}
 	subregions := slices.Sorted(maps.Keys(p.Subregions))
-	if err := s.refuseOutside(c.by, subregions...); err != nil {
+	if err := cmp.Or(s.refuseUnplanned(subregions), s.refuseOutside(c.by, subregions...)); err != nil {
 		return err
 	}
 	if err := c.permit.Keep(int64(p.Readings) * postedBytes); err != nil {
@@ -88,10 +89,8 @@ var shardPost = shardCall[shardPosting, recorded]{"post", func(s *Server, c *cal
 	for _, log := range in.Logs {
 		subregions = append(subregions, log.Subregion)
 	}
-	for _, err := range []error{s.owns(subregions...), s.refuseEnded(c, in.By), s.refuseOutside(in.By, subregions...)} {
-		if err != nil {
-			return recorded{}, err
-		}
+	if err := cmp.Or(s.refuseUnplanned(subregions), s.owns(subregions...), s.refuseEnded(c, in.By), s.refuseOutside(in.By, subregions...)); err != nil {
+		return recorded{}, err
 	}
 	if c.server != nil && c.route.path != postPath {
 		c.keepWaiting()
@@ -100,11 +99,15 @@ var shardPost = shardCall[shardPosting, recorded]{"post", func(s *Server, c *cal
 	return recordEach(in.Logs, func(log postedLog) (recorded, error) { return s.fileInTurn(c, log) })
 }}
 
-// fileInTurn lets a log have one of a post's batches on its way at a time, so that a file of years fills no link.
+// batchesAtOnce is how many of a post's batches one log has on their way. They share their syncs and round trips, and a file of years still fills no link.
+const batchesAtOnce = 4
+
 func (s *Server) fileInTurn(c *call, log postedLog) (outcome recorded, _ error) {
-	for _, runs := range log.Batches {
-		confirmed := make(chan bool, 1)
-		s.Node.Post(s.Now(), log.Subregion, runs, func(stored bool) { confirmed <- stored })
+	confirmed := make(chan bool, len(log.Batches))
+	for filed, done := 0, 0; done < len(log.Batches); done++ {
+		for ; filed < min(len(log.Batches), done+batchesAtOnce); filed++ {
+			s.Node.Post(s.Now(), log.Subregion, log.Batches[filed], func(stored bool) { confirmed <- stored })
+		}
 		s.Wake()
 		select {
 		case stored := <-confirmed:
@@ -125,5 +128,6 @@ func (s *Server) shardOfPost(body []byte) (shard int, found bool) {
 	if err != nil || p.Readings == 0 {
 		return 0, false
 	}
-	return s.Plan.ShardOf(slices.Min(slices.Collect(maps.Keys(p.Subregions)))), true
+	first := slices.Min(slices.Collect(maps.Keys(p.Subregions)))
+	return s.Plan.ShardOf(first), first < s.Plan.Subregions()
 }

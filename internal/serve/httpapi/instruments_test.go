@@ -100,6 +100,30 @@ func TestAPostAtAnyServerIsInTheNextAnswerOfEveryOther(t *testing.T) {
 	w.requireSketch(0, fiveSlots(), "unavailable | east unavailable | west suspect 0 9.5 1 2 3 4")
 }
 
+func TestAnInstrumentsStepsAreTheDaysOfTheirZone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	began := must(api.ParseTime("2025-03-28T23:00:00Z"))
+	in := api.Instrument{Name: "tide", Quantity: "level", Unit: "m", KM: new(w.plan.KM(6, 0)), Interval: api.Duration(time.Hour), From: began}
+	must(w.client(0).ApplyInstruments(t.Context(), api.InstrumentsChange{Instruments: []api.Instrument{in}}))
+	body := "time,tide\n"
+	for hour := range api.Time(60) {
+		body += fmt.Sprintf("%v,%d\n", began+hour*3_600_000, hour)
+	}
+	must(w.client(0).Post(t.Context(), []byte(body)))
+	a := must(w.client(0).InstrumentReadings(t.Context(), api.InstrumentQuery{Window: api.Window{From: began, To: began + 71*3_600_000}, Step: "1d", Zone: "Europe/Amsterdam"}))
+	_, rows, _ := strings.Cut(string(a.AppendCSV(nil, true)), ",false,")
+	for _, want := range []string{
+		"complete,2025-03-28T23:00:00.000Z,2025-03-29T23:00:00.000Z,24,0,1,12.5,24\n",
+		"complete,2025-03-29T23:00:00.000Z,2025-03-30T22:00:00.000Z,23,0,25,36,47\n", // summer time begins
+		"gaps-explained,2025-03-30T22:00:00.000Z,2025-03-31T22:00:00.000Z,12,12,48,53.5,59\n",
+	} {
+		if !strings.Contains(rows, want) || strings.Count(rows, "\n") != 3 {
+			t.Errorf("no %q in\n%s", want, rows)
+		}
+	}
+}
+
 func TestAPostersTokenCanOnlyPost(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)

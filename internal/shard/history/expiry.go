@@ -135,6 +135,9 @@ func (x *expirer) expireEntries(sub *view.Subregion, floor roster.Period) {
 	}
 	var moved signedlog.Vector
 	for _, tip := range sub.Office.Vector() {
+		if sub.Office.Log.Bulk(tip.Incarnation) {
+			continue
+		}
 		if spent, _ := sub.Office.Spent(tip, expiryBytes, needed); !sub.Office.Expired(spent) {
 			moved = append(moved, spent)
 		}
