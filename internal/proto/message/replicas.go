@@ -90,16 +90,22 @@ type PeerClock struct {
 type TimeAsked struct {
 	_ struct{} `cbor:",toarray"`
 	// At is the sender's steady time.
-	At steady.Time
-	// Records is a digest of the office logs of the subregions that it answers for.
-	Records uint64
+	At      steady.Time
+	Records RecordsDigest
+}
+
+// RecordsDigest stands for the office logs of the subregions that a process answers for. Bulk is
+// for their instruments' readings, of which some are always on their way, and Rest for all else.
+type RecordsDigest struct {
+	_          struct{} `cbor:",toarray"`
+	Bulk, Rest uint64
 }
 
 // TimeTold answers a TimeAsked, whose At its Clock echoes.
 type TimeTold struct {
 	_       struct{} `cbor:",toarray"`
 	Clock   PeerClock
-	Records uint64
+	Records RecordsDigest
 }
 
 // OfficeState says how a control process's copy of an office log stands.

@@ -63,7 +63,7 @@ func (s *Simulation) AskInstrument(in *api.Instrument, from, to api.Time, answer
 		return
 	}
 	h.do(func() {
-		node, look := h.control, h.control.BeginLook(h.time())
+		node, look := h.control, h.control.BeginLookAtPosts(h.time())
 		patience := h.now.Add(control.PeerWait + h.plan.Deadline + node.RoundTrip()*3/2)
 		var poll func()
 		poll = func() {

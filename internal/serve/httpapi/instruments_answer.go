@@ -135,7 +135,7 @@ func (s *Server) postsInDoubt(c *call, some []api.Instrument) (map[int]string, e
 	}
 	c.permit.Rest()
 	doubts := map[int]string{}
-	for _, subregion := range s.awaitLook(c.Context(), false).look.PostsInDoubt(subregions) {
+	for _, subregion := range s.awaitLook(c.Context(), lookAtPosts).look.PostsInDoubt(subregions) {
 		doubts[subregion] = fmt.Sprintf("control %d may lack some posts: it has yet to read all that its replicas and the storage nodes of subregion %d have", s.Index, subregion)
 	}
 	if len(doubts) > 0 && c.status == 0 {

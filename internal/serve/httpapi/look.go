@@ -22,7 +22,7 @@ func (s *Server) catchUpFor(c *call) (awake bool) {
 	if s.Plan.Replicas == 1 {
 		return true
 	}
-	found := s.awaitLook(c.Context(), true)
+	found := s.awaitLook(c.Context(), lookAndCheckAwake)
 	c.Request = c.WithContext(context.WithValue(c.Context(), lookKey{}, found.look))
 	return found.awake
 }
@@ -32,7 +32,7 @@ func (s *Server) lookFor(ctx context.Context) *control.Look {
 	if look, found := ctx.Value(lookKey{}).(*control.Look); found {
 		return look
 	}
-	return s.awaitLook(ctx, false).look
+	return s.awaitLook(ctx, lookAtRecords).look
 }
 
 // withLook returns a context that has one.
@@ -48,14 +48,23 @@ type looked struct {
 
 // lookLanes has the requests that wait together share one look, which begins after the last of them came.
 // Each look polls the node under its lock, so in an overload one for each list would keep the ledger from the readings.
-// The key says whether to check that the process is awake as well.
-type lookLanes = convoy.Lanes[bool, struct{}, looked]
+type lookLanes = convoy.Lanes[lookKind, struct{}, looked]
+
+// lookKind is what a look must show.
+type lookKind uint8
+
+const (
+	lookAtRecords lookKind = iota
+	lookAndCheckAwake
+	// lookAtPosts covers instruments' readings too.
+	lookAtPosts
+)
 
 // lookSpacing is how long a request waits for the look before its own to end, in a process that keeps up.
 const lookSpacing = 20 * time.Millisecond
 
-func (s *Server) awaitLook(ctx context.Context, checkAwake bool) looked {
-	found, err := s.looks.Join(ctx, checkAwake, time.Duration(float64(lookSpacing)*s.Overload()), struct{}{})
+func (s *Server) awaitLook(ctx context.Context, kind lookKind) looked {
+	found, err := s.looks.Join(ctx, kind, time.Duration(float64(lookSpacing)*s.Overload()), struct{}{})
 	if err != nil {
 		return looked{look: s.Node.BeginLook(s.Now())} // nothing has been heard for it, so it vouches for nothing
 	}
@@ -63,12 +72,16 @@ func (s *Server) awaitLook(ctx context.Context, checkAwake bool) looked {
 }
 
 // takeLook asks both questions at once, so that they share their round trips.
-func (s *Server) takeLook(ctx context.Context, checkAwake bool, callers []struct{}) []looked {
+func (s *Server) takeLook(ctx context.Context, kind lookKind, callers []struct{}) []looked {
+	begin, checkAwake := s.Node.BeginLook, kind == lookAndCheckAwake
+	if kind == lookAtPosts {
+		begin = s.Node.BeginLookAtPosts
+	}
 	var check func(roster.Time) (awake, settled bool)
 	if checkAwake {
 		check = s.Node.CheckAwake(s.Now())
 	}
-	found, checked := looked{look: s.Node.BeginLook(s.Now())}, !checkAwake
+	found, checked := looked{look: begin(s.Now())}, !checkAwake
 	s.until(ctx, control.PeerWait+s.Plan.Deadline+s.Node.RoundTrip()*3/2, func() bool {
 		if !checked {
 			found.awake, checked = check(s.Now())

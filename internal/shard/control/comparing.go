@@ -71,8 +71,12 @@ func (ps *peers) takeTime(from *peer, told message.TimeTold) {
 		return // an earlier start of this process asked
 	}
 	from.timeTold = c.Echo
-	if told.Records == ps.comparer.ownedDigest() {
+	own := ps.comparer.ownedDigest()
+	if told.Records == own {
 		from.levelAt = c.Echo
+	}
+	if told.Records.Rest == own.Rest {
+		from.levelButPostsAt = c.Echo
 	}
 }
 

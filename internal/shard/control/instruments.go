@@ -23,8 +23,19 @@ func (n *Node) Posted(subregion int) instrument.Table {
 	return instrument.Table{Disk: n.Disk, Subregion: subregion}
 }
 
-// PostsInDoubt returns those of some owned subregions whose table may lack a post that was confirmed before the look. It must be called before the tables are read.
+// BeginLookAtPosts is BeginLook for an answer about instruments.
+func (n *Node) BeginLookAtPosts(wall roster.Time) *Look {
+	l := n.BeginLook(wall)
+	l.forPosts = true
+	return l
+}
+
+// PostsInDoubt returns those of some owned subregions whose table may lack a post that was confirmed before the look.
+// It must be called before the tables are read. Only a look at posts vouches for any.
 func (l *Look) PostsInDoubt(subregions []int) []int {
+	if !l.forPosts {
+		return subregions
+	}
 	n, doubted := l.node, l.RecordsInDoubt(subregions)
 	n.mu.Lock()
 	defer n.mu.Unlock()

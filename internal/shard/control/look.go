@@ -2,9 +2,9 @@ package control
 
 import (
 	"encoding/binary"
-	"hash/fnv"
 	"slices"
 
+	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/steady"
 	"example.com/levee/internal/shard/fresh"
@@ -20,6 +20,8 @@ type Look struct {
 	// Only a word that echoes a later time than at counts, and only a reply of a later round than in.
 	at steady.Time
 	in fresh.Round
+	// forPosts is set if it must also cover instruments' readings.
+	forPosts bool
 	// probed is set once the holders have been asked. The node's lock guards it.
 	probed bool
 }
@@ -66,6 +68,9 @@ func (l *Look) Settled(wall roster.Time) bool {
 
 // levelWith reports whether a replica has shown the same office log as this process's since the look began.
 func (l *Look) levelWith(p *peer, sub *subregion) bool {
+	if !l.forPosts && p.levelButPostsAt > l.at {
+		return true
+	}
 	return max(p.levelAt, l.node.comparer.state(sub).level[p].at) > l.at
 }
 
@@ -82,10 +87,16 @@ func (l *Look) covers(sub *subregion) bool {
 }
 
 // ownedDigest stands for the office logs of all the owned subregions.
-func (c *comparer) ownedDigest() uint64 {
-	sum := fnv.New64a()
+func (c *comparer) ownedDigest() (digest message.RecordsDigest) {
 	for _, sub := range c.layout.ownedSubregions() {
-		sum.Write(binary.BigEndian.AppendUint64(nil, recordsDigest(sub)))
+		// A batch's hash covers its log, so no two logs have a tip in common.
+		for _, tip := range sub.office.Vector() {
+			if sub.office.Log.Bulk(tip.Incarnation) {
+				digest.Bulk += binary.BigEndian.Uint64(tip.Hash[:])
+			} else {
+				digest.Rest += binary.BigEndian.Uint64(tip.Hash[:])
+			}
+		}
 	}
-	return sum.Sum64()
+	return digest
 }

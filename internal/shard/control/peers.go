@@ -45,7 +45,8 @@ type peer struct {
 	// timeAsked is when it was asked the time, until it has echoed that or later.
 	timeAsked steady.Time
 	// timeTold is when the last such question that it has answered was sent, and levelAt the last at which it had the same records as this process.
-	timeTold, levelAt steady.Time
+	// levelButPostsAt is the same, whatever each had of instruments' readings.
+	timeTold, levelAt, levelButPostsAt steady.Time
 	// began is when it started, by this process's steady time.
 	began steady.Time
 	// asks counts the probes that its queries have wanted since TakeAsks.
