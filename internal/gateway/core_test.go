@@ -553,3 +553,12 @@ func TestSlowShardsAreAskedLessOftenForLikeRequests(t *testing.T) {
 		t.Errorf("200 requests are %d questions to a quick shard, and %d to a slow one", quick, slow)
 	}
 }
+
+func TestAWideRequestLosesLittleToAReplicaThatHasJustHung(t *testing.T) {
+	r := newRig(4)
+	r.askWide(2 * time.Second)
+	r.processes[2].hung = true
+	if took := r.askWide(5 * time.Second); slices.Max(took) > 100*time.Millisecond || slices.Max(took[1:]) > 2*usualWork {
+		t.Errorf("they took %v", took)
+	}
+}

@@ -55,7 +55,7 @@ func (c *Core) advance(now steady.Time, l *leg) {
 	}
 	for _, r := range l.replicas {
 		if r.contact != broken && r.pulse.Rank != message.Asleep {
-			c.watch(now, r, watchBusyEvery)
+			c.watch(now, r, l.watchEvery(now))
 		}
 	}
 	if c.isOverdue(now, l) {
@@ -159,7 +159,7 @@ func (c *Core) ask(now steady.Time, l *leg, r *replica) {
 	c.attempts[a.number] = a
 	l.attempts, l.asked = append(l.attempts, a), append(l.asked, r)
 	r.open++
-	c.watch(now, r, watchBusyEvery)
+	c.watch(now, r, l.watchEvery(now))
 	request := l.flight.request
 	question := &message.Question{Number: a.number, Kind: request.Kind, Body: l.body, Client: request.Client, Waited: now.Sub(l.flight.sentAt)}
 	c.Links.Send(r.index, &message.Down{Question: question})

@@ -29,9 +29,22 @@ func (f *flight) noteSettled(now steady.Time) {
 	}
 }
 
-// mayRace reports whether a leg has taken twice as long as half of its request's did, and a replica could do better than the one that it waits for.
+// straggles reports whether the leg has taken twice as long as half of its request's did.
+func (l *leg) straggles(now steady.Time) bool {
+	return l.flight.stragglesAt != 0 && now >= l.flight.stragglesAt
+}
+
+// watchEvery returns how often the leg's replicas are asked for their pulses.
+func (l *leg) watchEvery(now steady.Time) time.Duration {
+	if len(l.flight.request.Shares) >= wideRequest && !l.straggles(now) {
+		return watchWideEvery
+	}
+	return watchBusyEvery
+}
+
+// mayRace reports whether a leg straggles, and a replica could do better than the one that it waits for.
 func (l *leg) mayRace(now steady.Time, next *replica) bool {
-	if l.flight.stragglesAt == 0 || now < l.flight.stragglesAt || len(l.asked) > 1 {
+	if !l.straggles(now) || len(l.asked) > 1 {
 		return false
 	}
 	if l.attempts[0].head != nil || next.pulse.Load == message.Overloaded {

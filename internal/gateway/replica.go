@@ -13,6 +13,8 @@ const (
 	// A replica is asked for its pulse every watchIdleEvery, and every watchBusyEvery while its shard is being asked questions.
 	watchIdleEvery = time.Second
 	watchBusyEvery = 50 * time.Millisecond
+	// For wide requests that would be more pulses than questions, from every process. Their replicas are asked every watchWideEvery, until they straggle.
+	watchWideEvery = 250 * time.Millisecond
 	// unwantedAfter is how long a link is kept after the last question on it.
 	unwantedAfter = 2 * time.Minute
 	// A replica is silent once it has owed a pulse for so many deadlines, and has sent nothing else.
