@@ -24,3 +24,20 @@ A relay also got every row twice, as it came and as it left, and its feed had tw
 **Keeping a reply that comes too late.** A shard that is always slower than 1.2 s stays unavailable, though it answers. Its readings come by the relay meanwhile, and a label that old could not be shown anyway.
 
 **Making every stream on duty vital.** A district's staff hold a hundred streams at a flooded shard, and shedding their rounds is what lets it recover. Eight national ones at each gateway cost a shard at most 20 rounds a second for that gateway.
+
+## Measurements
+
+`levee bench bench/width/overloaded.yaml --warmup 60s --for 90s` has four shards of ten subregions under the center's load. Two flood, and all four of their replicas then get 4% of a core for a minute, which is about a third of what they need.
+These are one run each on three cores of a busy machine. The first was void, since the simulator fell behind. The last also has the changes of ten more minutes to the ledger and the probes.
+
+| | Before | With the changes above | … and a relay that moves without a break |
+|---|--:|--:|--:|
+| Time to surface by stream, typical; p99, s | 46; 66 | 9.0; 56 | 1.7; 4.1 |
+| The same in the dry districts, the worst, s | 48 | 0.6 | 0.5 |
+
+In the last run none of the center's five streams broke or lapsed. A label came 1.7 s after the one before as a shard fell silent, which is as long as the design allows.
+
+I had expected the middle column to be the end. Its labels never stopped, but one shard's rows did, for 35 s. Two starved replicas each seem better than the other now and then, and my likeliest cause was a relay that had left one and could not begin at the other. I did not log that run's relays.
+The relay now reads its old connection until the new one has a label, and its feed at the shard no longer waits for the lock to send a sign of life. The two were not timed apart.
+
+**The price.** A healthy shard that is slower than 1.2 s is now `unavailable` in the nation's stream, where the whole stream had no label. With [125 shards on too few cores](wide-reads.md#125-small-shards), most labels had such parts.

@@ -132,6 +132,12 @@ func (t *PendingQuery) gathers() bool {
 	return len(t.parts) >= wideQuery && !t.hurried && !t.everyHolder
 }
 
+// isNational reports whether the query is this shard's share of one about all of four shards or more.
+func (t *PendingQuery) isNational() bool {
+	const nation = 4 // shards
+	return t.query.All && t.node.Plan.Shards() >= nation
+}
+
 func (t *PendingQuery) finishWaiting() {
 	if t.gathers() {
 		t.node.probes.gathering.Done()

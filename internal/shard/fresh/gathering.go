@@ -16,7 +16,8 @@ const (
 	loadSpan    = 2 * time.Second
 	steadySpans = 2
 	// With fewer than fewestASpan, most queries would wait in vain. Over mostASpan, they come from clients
-	// that ask again as soon as they have an answer, and who would be slowed down several times.
+	// that ask again as soon as they have an answer, and who would be slowed down several times. National
+	// queries do not count for that: each costs every shard, so their probes must not grow with their number.
 	fewestASpan, mostASpan = 12, 120
 	// Gathering goes on only while one query in worthOneIn finds another waiting.
 	worthOneIn = 5
@@ -36,18 +37,23 @@ type Gathering[Q any] struct {
 
 	// So many have come in the span that ends at spanEnds, and overlapped of them while another was waiting.
 	came, overlapped int
-	spanEnds         steady.Time
+	// national counts those of them that were.
+	national int
+	spanEnds steady.Time
 	// loaded counts the spans in a row whose load was worth gathering.
 	loaded int
 }
 
 // Hold takes a query that has just come, and reports whether it has kept it. Either way, Done must follow.
-func (g *Gathering[Q]) Hold(now steady.Time, date roster.Time, q Q) (held bool) {
+func (g *Gathering[Q]) Hold(now steady.Time, date roster.Time, q Q, national bool) (held bool) {
 	if now >= g.spanEnds {
 		g.endSpan(now)
 	}
 	if g.came++; g.waiting > 0 {
 		g.overlapped++
+	}
+	if national {
+		g.national++
 	}
 	if g.waiting++; !g.gathers() {
 		return false
@@ -67,10 +73,10 @@ func (g *Gathering[Q]) endSpan(now steady.Time) {
 		shared = worthOneIn*g.overlapped >= g.came
 	}
 	paused := now.Sub(g.spanEnds) > loadSpan/2
-	if g.loaded++; !shared || paused || g.came < fewestASpan || g.came > mostASpan {
+	if g.loaded++; !shared || paused || g.came < fewestASpan || g.came-g.national > mostASpan {
 		g.loaded = 0
 	}
-	g.came, g.overlapped, g.spanEnds = 0, 0, now.Add(loadSpan)
+	g.came, g.overlapped, g.national, g.spanEnds = 0, 0, 0, now.Add(loadSpan)
 }
 
 // Due returns when Release must be called.

@@ -19,6 +19,7 @@ type wideLoad struct {
 	// clients each ask again, after about pause, once they have their replies.
 	clients      int
 	pause, sweep time.Duration
+	national     bool
 }
 
 type wideQuery struct {
@@ -34,7 +35,7 @@ func (l wideLoad) play() (waits []time.Duration, sweeps int) {
 	for now := steady.Start; now < steady.Start.Add(time.Minute); now = now.Add(ms) {
 		var leaving []*wideQuery
 		come := func(again bool) {
-			if q := (&wideQuery{came: now, again: again}); !g.Hold(now, roster.Time(now), q) {
+			if q := (&wideQuery{came: now, again: again}); !g.Hold(now, roster.Time(now), q, l.national) {
 				leaving = append(leaving, q)
 			}
 		}
@@ -73,6 +74,15 @@ func TestASteadyLoadOfWideQueriesSharesSweeps(t *testing.T) {
 	}
 }
 
+func TestNationalQueriesTakeNoMoreSweepsHoweverManyTheyAre(t *testing.T) {
+	_, few := wideLoad{perSecond: 30, sweep: 5 * ms, national: true}.play()
+	waits, many := wideLoad{perSecond: 300, sweep: 5 * ms, national: true}.play()
+	const beforeTheyGather = 300 * steadySpans * int(loadSpan/time.Second)
+	if many-beforeTheyGather > few+few/4 || slices.Max(waits) > SweepEvery {
+		t.Errorf("ten times as many took %d sweeps, and not %d. One was held for %v", many, few, slices.Max(waits))
+	}
+}
+
 func TestWideQueriesAreNotHeldWhereThatWouldOnlySlowThem(t *testing.T) {
 	for name, load := range map[string]wideLoad{
 		"a few a second":           {perSecond: 2, sweep: 5 * ms},
@@ -92,13 +102,13 @@ func TestAWideQueryAfterALoadHasEndedIsNotHeld(t *testing.T) {
 	var g Gathering[int]
 	now, held := steady.Start, false
 	for ; now < steady.Start.Add(10*time.Second); now = now.Add(SweepEvery) {
-		held = g.Hold(now, roster.Time(now), 0)
-		g.Hold(now, roster.Time(now), 1)
+		held = g.Hold(now, roster.Time(now), 0, false)
+		g.Hold(now, roster.Time(now), 1, false)
 		g.Release()
 		g.Done()
 		g.Done()
 	}
-	if now = now.Add(2 * loadSpan); !held || g.Hold(now, roster.Time(now), 2) {
+	if now = now.Add(2 * loadSpan); !held || g.Hold(now, roster.Time(now), 2, false) {
 		t.Errorf("under load it is held: %v; and afterwards until %v", held, g.Due())
 	}
 }
