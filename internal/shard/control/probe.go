@@ -80,6 +80,15 @@ func (p *probing) spacing() time.Duration {
 	return min(max(2*p.trip-timerGrain, 0), usualSpacing+p.trip/8)
 }
 
+// backOff is the least time to the next repeat. On a quick link, a node that has missed two probes is more likely to be
+// waiting for a core than to have lost both. So are the others on its machine, and each further probe makes them all later.
+func (p *probing) backOff() time.Duration {
+	if p.WaitingSince() == 0 {
+		return leastRepeat
+	}
+	return min(max(p.sentAt.Sub(p.WaitingSince()), leastRepeat), usualSpacing/2)
+}
+
 // allowed returns how long a reply may take, with jitter and the link's queue, before the deadline begins to run.
 func (p *probing) allowed() time.Duration {
 	return min(paths.Allowance(p.trip, p.catchingUp), heartbeat)
@@ -127,7 +136,7 @@ func (p *prober) dueAt(node *storageNode) steady.Time {
 func (p *prober) usuallyDueAt(node *storageNode) steady.Time {
 	probing := &node.probing
 	spacing := probing.spacing()
-	repeat, lost, most := max(spacing, leastRepeat), probing.allowed()+p.deadline.Length/2, probeBurst
+	repeat, lost, most := max(spacing, probing.backOff()), probing.allowed()+p.deadline.Length/2, probeBurst
 	if node.leader != nil {
 		// The way to a leader is free and loses nothing, and the leader repeats its own.
 		spacing, repeat, most = spacing/probeBurst, lost, most*probeBurst
@@ -135,7 +144,7 @@ func (p *prober) usuallyDueAt(node *storageNode) steady.Time {
 	// Once a reply is late, few more tries fit before the node is given up, so they go twice as often.
 	hasty := steady.Never
 	if node.leader == nil && probing.trip != 0 {
-		hasty = max(p.expected(node), probing.sentAt.Add(max(repeat/2, leastRepeat)))
+		hasty = max(p.expected(node), probing.sentAt.Add(max(repeat/2, probing.backOff())))
 	}
 	switch {
 	case node.down:
