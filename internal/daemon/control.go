@@ -56,6 +56,7 @@ type Control struct {
 	timer          *bell.Timer[roster.Time]
 	lag            *lagMeter
 	makeWay        func()
+	threads        *threads
 	// released counts the queries that have their replies, and wait for a core.
 	released atomic.Int64
 }
@@ -97,12 +98,12 @@ func OpenControl(ctx context.Context, o ControlOptions) (_ *Control, err error) 
 		return nil, err
 	}
 	local.SealOldAddress(d.disk, o.Authority.SealWebhook, d.disk.Purge)
-	threads := newThreads(o.Sharing)
+	d.threads = newThreads(ctx, o.Sharing)
 	fetches := min(runtime.GOMAXPROCS(0), mostFetches)
 	d.fresh, d.backlog, d.stopped = newCrew(ctx, 1, d.takeFresh), newCrew(ctx, fetches, d.takeBacklog), ctx.Done()
 	d.lag, err = newLagMeter(ctx, func() {
 		<-d.opened
-		threads.review()
+		d.threads.review()
 		d.takeReplies() // which sets the timer, should the revisions have moved it
 		d.passOn()
 	}, d.links.Behind)
@@ -133,6 +134,7 @@ func (d *Control) API(o httpapi.Options) (*httpapi.Server, error) {
 	o.Plan, o.Index, o.Log = d.process.Plan, d.process.Index, d.process.Log
 	o.Node, o.Authority, o.MakeWay = d.node, d.authority, d.makeWay
 	o.Wake, o.Released, o.Overload, o.Lags, o.Now = d.followUp, d.countReleased, d.lag.overload, d.lag.samples, d.now
+	d.threads.lendTo(&o)
 	o.Console = consoleOf(o)
 	return httpapi.New(o)
 }

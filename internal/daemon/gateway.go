@@ -17,7 +17,9 @@ func OpenGateway(ctx context.Context, p Process, sharing int, o httpapi.Options)
 	if o.MakeWay, err = bell.NewMakeWay(ctx); err != nil {
 		return nil, err
 	}
-	lag, err := newLagMeter(ctx, newThreads(sharing).review, func() time.Duration { return 0 })
+	threads := newThreads(ctx, sharing)
+	threads.lendTo(&o)
+	lag, err := newLagMeter(ctx, threads.review, func() time.Duration { return 0 })
 	if err != nil {
 		return nil, err
 	}

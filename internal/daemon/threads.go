@@ -1,59 +1,109 @@
 package daemon
 
 import (
+	"context"
 	"os"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"example.com/levee/internal/serve/httpapi"
 )
 
-// Where shards share a machine, each control process would look for work and collect garbage as if it had all the
-// cores. So it keeps to a few threads, and takes more only while it uses those that it has. See journal/cheap-shards.md.
+// With threads to spare, each message wakes a second one to look for work, which costs a quiet control process a seventh
+// of its CPU. So it keeps to one, and takes more only while it uses them. See journal/cost.md and journal/cheap-shards.md.
 const (
 	reviewThreadsEvery = 100 * time.Millisecond
-	// Threads double once they are busy for a share of the time, and halve once they have been under a quarter as busy for spareFor.
+	// Threads grow once they are busy for a share of the time, and halve once they have been under a quarter as busy for spareFor.
 	busyThreads = 0.6
 	spareFor    = 3 * time.Second
+	// The last step down gains the most. So a load that would leave the third thread spare leaves the second so too.
+	fewThreads = 3
 )
 
-// threads is a state machine. The zero one leaves the number to the runtime.
+// threads sets the runtime's number of them. It is safe for concurrent use.
 type threads struct {
-	least, most, count int
+	// share is the process's part of the machine's cores. It takes that at once when it needs more, and then doubles.
+	least, share, most int
+	count              atomic.Int32
+
+	mu sync.Mutex
 	// The process had used so much CPU at lookedAt.
 	used               time.Duration
 	lookedAt, neededAt time.Time
 }
 
 // newThreads takes ControlOptions.Sharing. A number that the user has set stays.
-func newThreads(sharing int) *threads {
-	if sharing == 0 || os.Getenv("GOMAXPROCS") != "" {
-		return new(threads)
-	}
+func newThreads(ctx context.Context, sharing int) *threads {
 	cores := runtime.GOMAXPROCS(0)
-	return &threads{least: max(1, cores/(2*sharing)), most: cores, count: cores}
+	t := &threads{least: 1, share: cores, most: cores, neededAt: time.Now()}
+	switch {
+	case os.Getenv("GOMAXPROCS") != "":
+		t.least = cores
+	case sharing > 0:
+		t.least, t.share = max(1, cores/(2*sharing)), max(1, cores/sharing)
+	}
+	t.count.Store(int32(cores))
+	context.AfterFunc(ctx, t.giveBack)
+	return t
 }
 
-// review may be called at any rate, by one goroutine at a time.
+func (t *threads) now() int { return int(t.count.Load()) }
+
+// lendTo has a server go by the present number, and raise it for long work.
+func (t *threads) lendTo(o *httpapi.Options) {
+	if o.Widen = t.widen; o.Limits.Cores == nil {
+		o.Limits = httpapi.LimitsFor(t.now)
+	}
+}
+
+// review may be called at any rate.
 func (t *threads) review() {
-	if t.count == 0 || time.Since(t.lookedAt) < reviewThreadsEvery {
-		return
-	}
-	if before := t.count; t.step(time.Now(), usedCPU()) != before {
-		runtime.GOMAXPROCS(t.count)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(t.lookedAt) >= reviewThreadsEvery {
+		t.set(t.step(time.Now(), usedCPU()))
 	}
 }
 
-func (t *threads) step(now time.Time, used time.Duration) (count int) {
-	busy := (used - t.used).Seconds() / now.Sub(t.lookedAt).Seconds() / float64(t.count)
+// widen must come before work is divided among the cores.
+func (t *threads) widen() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.neededAt = time.Now()
+	t.set(max(t.now(), t.share))
+}
+
+// giveBack leaves a program that goes on with the number that it had.
+func (t *threads) giveBack() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.least = t.most
+	t.set(t.most)
+}
+
+func (t *threads) set(count int) {
+	if count != t.now() {
+		t.count.Store(int32(count))
+		runtime.GOMAXPROCS(count)
+	}
+}
+
+// step returns how many there should be.
+func (t *threads) step(now time.Time, used time.Duration) int {
+	count, cores := t.now(), (used-t.used).Seconds()/now.Sub(t.lookedAt).Seconds()
 	switch t.used, t.lookedAt = used, now; {
-	case busy >= busyThreads:
-		t.count, t.neededAt = min(t.most, 2*t.count), now
-	case busy >= busyThreads/4:
+	case cores >= busyThreads*float64(count):
+		t.neededAt = now
+		return min(t.most, max(t.share, 2*count))
+	case cores >= busyThreads/4*float64(max(count, fewThreads)):
 		t.neededAt = now
 	case now.Sub(t.neededAt) >= spareFor:
-		t.count = max(t.least, t.count/2)
+		return max(t.least, count/2)
 	}
-	return t.count
+	return count
 }
 
 // usedCPU returns the time of a core that the process has used since it started.

@@ -14,19 +14,24 @@ import (
 	"example.com/levee/internal/serve/admit"
 )
 
-// DefaultLimits is what all clients together may use. Answers are computed on
-// three quarters of the cores, to the nearest. The rest is for the audit, and keeps
-// requests waiting at the gate, where the order is fair, not in Go's run queue.
+// DefaultLimits is LimitsFor the runtime's threads.
 func DefaultLimits() admit.Limits {
 	// Asking the runtime takes the scheduler's lock, and the answer seldom changes.
 	const askEvery = 64
 	var calls, known atomic.Int64
-	cores := func() int {
+	return LimitsFor(func() int {
 		if calls.Add(1)%askEvery == 1 {
 			known.Store(int64(runtime.GOMAXPROCS(0)))
 		}
-		return max(1, (int(known.Load())*3+2)/4)
-	}
+		return int(known.Load())
+	})
+}
+
+// LimitsFor is what all clients together may use. Answers are computed on
+// three quarters of the threads, to the nearest. The rest is for the audit, and keeps
+// requests waiting at the gate, where the order is fair, not in Go's run queue.
+func LimitsFor(threads func() int) admit.Limits {
+	cores := func() int { return max(1, (threads()*3+2)/4) }
 	return admit.Limits{Cores: cores, Seats: 4096, Bytes: 160 << 20, Largest: 120 << 20, Backlog: 250 * time.Millisecond}
 }
 

@@ -15,7 +15,13 @@ const mostHelpers = 8
 // ahead is how many results may wait for each helper, so that one slow job does not stop the others.
 const ahead = 2
 
-func (s *Server) helpers() int { return min(mostHelpers, s.Limits.Cores()) }
+// cores returns how many long work can count on.
+func (s *Server) cores() int {
+	s.Widen()
+	return s.Limits.Cores()
+}
+
+func (s *Server) helpers() int { return min(mostHelpers, s.cores()) }
 
 // job is a piece of a long request's work. It takes a core with its helper's permit as it needs one.
 type job[T any] func(helper *call) (T, error)

@@ -87,6 +87,8 @@ type Options struct {
 	Lags <-chan time.Duration
 	// MakeWay is that of Limits, and may be nil.
 	MakeWay func()
+	// Widen, if set, is called before work is divided among the cores. It may raise their number in Limits.
+	Widen func()
 	// Limits defaults to DefaultLimits.
 	Limits admit.Limits
 	Log    *slog.Logger
@@ -233,6 +235,9 @@ func (o *Options) setDefaults() {
 		o.Limits = DefaultLimits()
 	}
 	o.Limits.MakeWay = o.MakeWay
+	if o.Widen == nil {
+		o.Widen = func() {}
+	}
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
@@ -246,7 +251,7 @@ var protocols = []string{"h2", "http/1.1"}
 func (s *Server) Serve(ctx context.Context, l net.Listener, certificate *tls.Certificate) error {
 	if l = (gatheringListener{l, s.strangers}); certificate != nil {
 		l = tls.NewListener(l, &tls.Config{
-			GetCertificate: s.showCertificate(certificate), GetConfigForClient: handshakeTurns(s.Limits.Cores(), s.MakeWay),
+			GetCertificate: s.showCertificate(certificate), GetConfigForClient: handshakeTurns(s.cores(), s.MakeWay),
 			MinVersion: tls.VersionTLS12, NextProtos: protocols,
 		})
 	} else if addr, ok := l.Addr().(*net.TCPAddr); ok && !addr.IP.IsLoopback() {

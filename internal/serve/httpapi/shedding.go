@@ -28,6 +28,7 @@ func (s *Server) admit(c *call, cost time.Duration) error {
 	}
 	if cost >= longCost {
 		bell.LongWork()
+		s.Widen()
 		c.keepWaiting()
 	}
 	return c.permit.Expect(min(cost, longCost))
