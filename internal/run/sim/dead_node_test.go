@@ -74,16 +74,25 @@ func TestReadingsArePromptAsSoonAsAnEndNodeIsBack(t *testing.T) {
 	}
 }
 
-// Seed 3 has few relays beside the backup, which the first minutes' resends would tire.
+// The first minutes' resends would tire the relays beside the backup. About 4.6% of readings are then late, and otherwise 0.9%.
+// One seed cannot tell the two apart.
 func TestAnEndNodesReadingsAreRowsAMinuteAfterTheyAreTaken(t *testing.T) {
 	t.Parallel()
-	w := watch(t, `
-seed: 3
+	lateInAll, taken := 0, 0
+	for seed := 1; seed <= 3; seed++ {
+		w := watch(t, fmt.Sprintf(`
+seed: %d
 layout: {subregions: 3}
 deployment: {replicas: 1}
-faults: [{what: kill, who: storage 0, at: 35s}]`)
-	w.runUntil(340 * time.Second)
-	if late, all := w.unshown(100*time.Second, 280*time.Second, false, func(e truth.Event) bool { return e.Subregion == 0 }); all < 500 || late*25 > all {
-		t.Errorf("%d of %d readings that are one to four minutes old are no rows", late, all)
+faults: [{what: kill, who: storage 0, at: 35s}]`, seed))
+		w.runUntil(340 * time.Second)
+		late, all := w.unshown(100*time.Second, 280*time.Second, false, func(e truth.Event) bool { return e.Subregion == 0 })
+		if all < 500 || late*25 > all {
+			t.Errorf("seed %d: %d of %d readings that are one to four minutes old are no rows", seed, late, all)
+		}
+		lateInAll, taken = lateInAll+late, taken+all
+	}
+	if lateInAll*40 > taken {
+		t.Errorf("in all, %d of %d are no rows", lateInAll, taken)
 	}
 }
