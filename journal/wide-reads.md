@@ -12,6 +12,7 @@
 | `latest` never shared a round | Its window was not marked as sliding | It is, and any `top` up to 20 asks the shards for 20 |
 | Like requests left a gateway every 50 ms however slow the shards were, so 14 of each were under way | From the lane's rule, with 705 ms | While two are under way, the next waits up to 200 ms |
 | A replica whose queries are slow, but whose pulses are prompt, was waited for over 500 ms | From the rule for a second replica | A race, below |
+| A shard was allowed a hundred times the cost of all shards' work, which for `latest` is 9 s | From the rule. The load gives up after 10 s | A hundred times its own share, and 2 s |
 | Each poll for alarms took the node's lock, to see what its records may lack | A profile: a tenth of the cost of questions | One look serves half a second |
 | Each process sent each gateway 20 pulses a second, which is more messages than its questions | Counted from the rule | Four, unless its shard straggles |
 | A shard's gathering of wide queries ended above 60 a second, to spare clients in a closed loop | The table below | Not for queries about all of four shards or more |

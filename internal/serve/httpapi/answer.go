@@ -80,7 +80,7 @@ func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List, lim
 		return s.gather(c, q, shared, limit)
 	}
 	a := emptyAnswer(&q)
-	if err := s.joiner(c, cost).Answer(q, join.Limits{Answer: limit, Replies: s.maxEntries}, a, shared); err != nil {
+	if err := s.joiner(c, s.costOfSlowest(&q, cost)).Answer(q, join.Limits{Answer: limit, Replies: s.maxEntries}, a, shared); err != nil {
 		return nil, err
 	}
 	return a, nil

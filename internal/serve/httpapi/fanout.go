@@ -10,12 +10,21 @@ import (
 	"example.com/levee/internal/gateway"
 	"example.com/levee/internal/gateway/join"
 	"example.com/levee/internal/ledger/excerpt"
+	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/roster"
 )
 
 // slowestSplit is how many times its expected cost another shard may take, as for a flood.
 const slowestSplit = 100
+
+// costOfSlowest returns the cost that the slowest shard of a query is allowed for. Shards work side by side, so beyond a
+// little that goes by one shard's share. Otherwise a nation's `latest` would wait ten seconds for one that is overloaded.
+func (s *Server) costOfSlowest(q *query.Query, cost time.Duration) time.Duration {
+	const forAny = 2 * time.Second / slowestSplit
+	share := cost * time.Duration(min(s.Plan.ShardSize, len(q.Subregions))) / time.Duration(len(q.Subregions))
+	return min(cost, share+forAny)
+}
 
 // joiner returns what answers a call's query, of some cost, from its shards.
 func (s *Server) joiner(c *call, cost time.Duration) *join.Joiner {

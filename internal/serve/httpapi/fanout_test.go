@@ -16,6 +16,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/client"
 	"example.com/levee/internal/gateway/join"
+	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/message"
 	"example.com/levee/internal/proto/revision"
 	"example.com/levee/internal/proto/roster"
@@ -319,5 +320,18 @@ func TestALinkThatCarriesNonsenseIsClosed(t *testing.T) {
 	}
 	if a := must(w.client(2).Query(t.Context(), alarming(0, 0))); a.Label != api.Complete {
 		t.Errorf("afterwards the shard gives %+v", a.Subregions)
+	}
+}
+
+func TestTheWaitForOneShardDoesNotGrowWithTheNation(t *testing.T) {
+	s := &Server{Options: Options{Plan: must(roster.NewPlan(roster.DefaultConfig(start, 5000)))}}
+	allowed := func(subregions int, each time.Duration) time.Duration {
+		return slowestSplit * s.costOfSlowest(&query.Query{Subregions: api.Span(0, subregions-1)}, each*time.Duration(subregions))
+	}
+	if nation := allowed(5000, partCost+latestCost); nation > 3*time.Second {
+		t.Errorf("the latest readings of a million sensors wait %v for a shard's work", nation)
+	}
+	if alone := allowed(200, time.Millisecond); alone != slowestSplit*200*time.Millisecond || allowed(5000, time.Millisecond) < alone {
+		t.Errorf("long work has %v at one shard, and %v at each of many", alone, allowed(5000, time.Millisecond))
 	}
 }
