@@ -3,6 +3,7 @@ package roles
 import (
 	"cmp"
 	"context"
+	"runtime/debug"
 
 	"example.com/levee/internal/net/transport"
 	"example.com/levee/internal/ops/deploy"
@@ -12,6 +13,9 @@ import (
 	"example.com/levee/internal/world/radiohost"
 	"example.com/levee/internal/world/simulated"
 )
+
+// collectOften suits sensors and their radio, which keep much and make little garbage. By default each heap would double, and grow to 4 MB at least.
+func collectOften() { debug.SetGCPercent(25) }
 
 // openWorld assembles the simulated field around a process's nodes.
 func openWorld(p *cluster.Process, d *deploy.Directory) (*simulated.World, error) {
@@ -36,6 +40,7 @@ func runRadio(ctx context.Context, p *cluster.Process) error {
 	if err != nil {
 		return err
 	}
+	collectOften()
 	// The radio itself decides what each role may do.
 	links, err := p.Links(transport.Handler{Accept: func(message.Addr) bool { return true }})
 	if err != nil {

@@ -41,8 +41,7 @@ func runSensors(ctx context.Context, p *cluster.Process) error {
 	if err := all.add(ctx, p.Directory, p.Keys); err != nil {
 		return err
 	}
-	// Sensors keep much and make little garbage. By default each heap would double, and grow to 4 MB at least.
-	debug.SetGCPercent(25)
+	collectOften()
 	if len(all.running) == 1 {
 		debug.FreeOSMemory()
 	}
