@@ -87,6 +87,9 @@ func (l *Log) Forget(kind api.AlarmKind, prefix string) {
 	})
 }
 
+// ForgetCause is Forget for just one cause.
+func (l *Log) ForgetCause(kind api.AlarmKind, cause string) { delete(l.said, trouble{kind, cause}) }
+
 // ForgetCleared is Forget for the troubles that had been cleared by some time.
 func (l *Log) ForgetCleared(by roster.Time) {
 	maps.DeleteFunc(l.said, func(key trouble, _ *reportedFinding) bool {

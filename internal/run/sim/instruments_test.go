@@ -85,6 +85,34 @@ func TestAnInstrumentAlarmsOnceForEachPassOfItsLimitAndForItsSilence(t *testing.
 	s.requireAlarms(25*time.Minute, api.InstrumentLimit, "closed closed asks") // though it has been silent since
 }
 
+func TestAClearedLimitAlarmOpensAgainAtTheNextReadingBeyondIt(t *testing.T) {
+	t.Parallel()
+	// The last of fourteen is among those that share one cause.
+	for _, count := range []int{2, 14} {
+		s := tell(t, "")
+		var list []api.Instrument
+		for i := range count {
+			list = append(list, gaugeIn(1, fmt.Sprintf("well-%02d", i), time.Minute))
+		}
+		s.runUntil(30 * time.Second)
+		s.DeclareInstruments(list)
+		s.runUntil(time.Minute)
+		for i := range list {
+			s.Post(&list[i], []instrument.Reading{readingAt(time.Minute, 5.1)}, func(bool) {})
+		}
+		s.ActOnAlarm(s.requireAlarms(80*time.Second, api.InstrumentLimit, "asks").ID, api.VerbClear)
+
+		// Neither silence nor a repeat is news, so the alarm of a gauge that broke at a high reading can be cleared.
+		last := &list[count-1]
+		s.runUntil(2 * time.Minute)
+		s.Post(last, []instrument.Reading{readingAt(time.Minute, 5.1)}, func(bool) {})
+		s.requireAlarms(4*time.Minute, api.InstrumentLimit, "closed")
+
+		s.Post(last, []instrument.Reading{readingAt(4*time.Minute, 9)}, func(bool) {})
+		s.requireAlarms(4*time.Minute+3*time.Second, api.InstrumentLimit, "closed asks")
+	}
+}
+
 func TestAThousandInstrumentsThatFallSilentMakeOneSmallAlarm(t *testing.T) {
 	t.Parallel()
 	s := tell(t, "")

@@ -29,6 +29,8 @@ const (
 type trouble struct {
 	name, reason string
 	km           float64
+	// renewed says that a reading which shows it has just come.
+	renewed bool
 }
 
 // raised is the causes that this process has raised of one kind of alarm, and not ended.
@@ -45,6 +47,15 @@ func (d *Desk) report(sub *view.Subregion, kind api.AlarmKind, troubles []troubl
 		}
 	}
 	findings := findingsOf(kind, troubles, func(cause string) bool { return standing[cause] != nil || said[cause] })
+	// A limit has no steps to grow by. So a clear covers only the readings so far, or a river could rise unasked for good.
+	for _, t := range troubles {
+		if !t.renewed {
+			continue
+		}
+		if cause := causeOf(t, findings); standing[cause] == nil {
+			sub.Alarms.ForgetCause(kind, cause)
+		}
+	}
 	for _, f := range findings {
 		said[f.Cause] = true
 		d.office.Raise(sub, f)
@@ -66,6 +77,14 @@ func (d *Desk) report(sub *view.Subregion, kind api.AlarmKind, troubles []troubl
 			delete(said, cause)
 		}
 	}
+}
+
+// causeOf returns the one that a trouble has been given.
+func causeOf(t trouble, findings []alarm.Finding) string {
+	if slices.ContainsFunc(findings, func(f alarm.Finding) bool { return f.Cause == t.name }) {
+		return t.name
+	}
+	return restCause
 }
 
 // findingsOf gives the troubles their causes. One that has its own keeps that.

@@ -131,9 +131,9 @@ func (d *Desk) watch(sub *view.Subregion) {
 			}
 			g.load(d.table(sub), now)
 		}
-		state := instrument.StateOf(&g.Instrument, g.newest, now)
+		state, renewed := instrument.StateOf(&g.Instrument, g.newest, now), g.passed != nil
 		if r := g.toReport(sub.Alarms, state, whole, alarmsRead); r != nil {
-			beyond = append(beyond, g.passing(*r))
+			beyond = append(beyond, g.passing(*r, renewed))
 		}
 		if state == api.InstrumentOverdue && g.hasHadTime(sub.Alarms, now) {
 			silent = append(silent, g.overdue())
@@ -183,17 +183,18 @@ func (g *gauge) hasHadTime(alarms *alarm.Log, now api.Time) bool {
 	return now.UTC().Sub(g.Since.UTC()) > time.Duration(*g.Delay) || alarms.Standing(api.InstrumentSilent, g.Name) != nil
 }
 
-func (g *gauge) passing(r instrument.Reading) trouble {
+func (g *gauge) passing(r instrument.Reading, renewed bool) trouble {
 	side, limit := "below", g.Below
 	if g.Above != nil && r.Value > *g.Above {
 		side, limit = "above", g.Above
 	}
-	return trouble{g.Name, fmt.Sprintf("Instrument %s read a %s of %v %s at %v, %s its limit of %v.", g.Name, g.Quantity, r.Value, g.Unit, r.Time(), side, *limit), *g.KM}
+	reason := fmt.Sprintf("Instrument %s read a %s of %v %s at %v, %s its limit of %v.", g.Name, g.Quantity, r.Value, g.Unit, r.Time(), side, *limit)
+	return trouble{name: g.Name, reason: reason, km: *g.KM, renewed: renewed}
 }
 
 func (g *gauge) overdue() trouble {
 	if len(g.newest) == 0 {
-		return trouble{g.Name, fmt.Sprintf("Instrument %s has never given a value, and owes one every %v.", g.Name, g.Interval), *g.KM}
+		return trouble{name: g.Name, km: *g.KM, reason: fmt.Sprintf("Instrument %s has never given a value, and owes one every %v.", g.Name, g.Interval)}
 	}
-	return trouble{g.Name, fmt.Sprintf("Instrument %s has given no value since %v, and owes one every %v.", g.Name, g.newest[0].Time(), g.Interval), *g.KM}
+	return trouble{name: g.Name, km: *g.KM, reason: fmt.Sprintf("Instrument %s has given no value since %v, and owes one every %v.", g.Name, g.newest[0].Time(), g.Interval)}
 }
