@@ -96,11 +96,11 @@ def lone_clock(r: Run) -> None:
 
 
 @drill("""extends: storm
-layout: {subregions: 8, sensors: 100}
+layout: {subregions: 8, sensors: 100, districts: [{name: West, subregions: 0-3}, {name: East, subregions: 4-7}]}
 values: {floods: [{subregions: 1, at: 50s, rise: 5s, share: 0.5}, {subregions: 6, at: 170s, rise: 5s, share: 0.5}]}
 """)
 def clock_alone(r: Run) -> None:
-    """A flood begins while one replica is dead and the other's clock is wrong."""
+    """A flood begins while one replica is dead and the other's clock is wrong. Each flood has its own district, so neither post is paced."""
     for at, offset in [(40, "-5h"), (160, "40d")]:
         r.at(at)
         r.fault("kill control 1", f"skew-clock control 0 --offset {offset}")

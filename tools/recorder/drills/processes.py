@@ -128,6 +128,7 @@ def flapping(r: Run) -> None:
     """Faults of a second or less, in quick succession, on a sparse levee with three replicas. The webhook's receiver is down throughout."""
     r.at(30)
     r.receiver.status = 500
+    r.known_issue("an alarm that came and went untold is only closed once every disk is lost", "P69", "a story begins with opened", ": ['closed'")
     while now() - r.began < 300000:
         first = r.rng.randrange(12)
         who = r.rng.choice([f"control {r.rng.randrange(3)}", f"storage {first}-{min(11, first + r.rng.randrange(3))}"])

@@ -35,7 +35,7 @@ def actions(rec: Record) -> None:
             )
             body, words = json.loads(e["body"]), e["path"].split("/")
             first = min(p["s"] for p in of_request[e["sent"]["request_id"]])
-            at = body.get("at") or body.get("added") or (body.get("applied") or {}).get("at")
+            at = body.get("at") or (body.get("applied") or {}).get("at") or words[2] == "tokens" and body.get("added")
             if at and body.get("request_id", e["sent"]["request_id"]) == e["sent"]["request_id"]:
                 rec.must(
                     "P27",

@@ -7,7 +7,24 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from common import INF, Json, millis, stamp
-from judging import actions, alarms, commands, console, danger, decisions, isolation, queries, readiness, recovery, resuming, streams, watches, webhook
+from judging import (
+    actions,
+    alarms,
+    commands,
+    console,
+    danger,
+    decisions,
+    instruments,
+    isolation,
+    peaks,
+    queries,
+    readiness,
+    recovery,
+    resuming,
+    streams,
+    watches,
+    webhook,
+)
 from judging.growth import beginnings
 from judging.query import Query
 from judging.record import LOST_TIME, Record
@@ -185,7 +202,9 @@ def a_gap_is_hidden(c: Record) -> Spoiled:
             c.truth.read.get((g["sensor"], millis(g["from"])), (0, 0, None))[2] == g["subregion"] and "band" in g and not g.get("out_of_range")
             for g in a["gaps"][1:]
         )
-        dead = sum((g["sensor"], millis(g["from"])) not in c.truth.read for g in a["gaps"])
+        # Nor do they know of a slot from before a sensor's first reading.
+        untaken = {n: set(c.untaken.get((Query(e["path"]).kind, n), ())) for n in {g["subregion"] for g in a["gaps"]}}
+        dead = sum((millis(g["from"]), g["sensor"]) in untaken[g["subregion"]] for g in a["gaps"])
         if len(a["gaps"]) > 20 and (placed or dead > 20) and not c.changes and "km=" not in e["path"]:
             return [edited(e, dict(a, gaps=a["gaps"][:1]))]
     return None
@@ -450,7 +469,9 @@ def without_events(c: Record, *events: str) -> list[Json]:
 
 @doctor("P113", webhook.endings)
 def no_end_is_announced(c: Record) -> Spoiled:
-    return without_events(c, "closed") if c.uses["an announced alarm ends with closed"] else None
+    """Each end becomes another event, since it may be all that announces its alarm."""
+    unended = [dict(e, body=json.dumps(dict(json.loads(e["body"]), event="eased"))) for e in c.of("hook") if json.loads(e["body"])["event"] == "closed"]
+    return without_events(c, "closed") + unended if c.uses["an announced alarm ends with closed"] else None
 
 
 @doctor("P144", webhook.lists)
@@ -582,6 +603,35 @@ def a_stream_always_says_missed(c: Record) -> Spoiled:
 @doctor("P41", readiness.readiness)
 def every_replica_stands_back(c: Record) -> Spoiled:
     return [dict(e, status=503, body="short of CPU") for e in c.of("get") if e["path"] == "/readyz" and readiness.confined(c, e)]
+
+
+@doctor("P860", instruments.instruments)
+def a_confirmed_post_becomes_a_gap(c: Record) -> Spoiled:
+    for e, a in replies(c, "/v1/instruments/readings"):
+        for p in (p for p in a["instruments"] if p["label"] == "complete" and len(p["readings"]) > 10):
+            lost = p["readings"].pop(0)["time"]
+            p.update(label="gaps-explained", missing=1, gaps=[{"from": lost, "to": lost, "cause": "not-posted"}])
+            return [*c.of("gauge-post"), dict(e, body=json.dumps(a))]
+    return None
+
+
+@doctor("P862", instruments.instruments)
+def a_gauge_hides_its_gaps(c: Record) -> Spoiled:
+    for e, a in replies(c, "/v1/instruments/readings"):
+        for p in (p for p in a["instruments"] if p["label"] == "gaps-explained"):
+            p.update(label="complete", missing=0, gaps=[])
+            return [*c.of("gauge-post"), dict(e, body=json.dumps(a))]
+    return None
+
+
+@doctor("P810", peaks.peaks)
+def a_peak_is_left_out(c: Record) -> Spoiled:
+    for e, a in replies(c, "/v1/peaks"):
+        for p in (p for p in a["places"] if p["label"] == "complete" and p["peak"]):
+            if c.truth.acked.get((p["peak"]["sensor"], millis(p["peak"]["time"])), INF) < e["s"]:
+                p["peak"] = None
+                return [edited(e, a)]
+    return None
 
 
 def unnoticed(c: Record, scenario: str) -> list[str]:

@@ -125,13 +125,13 @@ def places(rec: Record, e: Json, q: Query, a: Json, owed: dict[int, tuple[int, b
             rec.must("P262", "a trend is of the present", ms(p["rate"]["to"]) > overdue(rec, a), lambda: here(p))
 
 
-def spoils(promise: str, needs: str) -> Callable[[Callable[[Record, Json], object]], Doctor]:
+def spoils(promise: str, needs: str, suits: Callable[[Record, Json], bool] = lambda c, a: True) -> Callable[[Callable[[Record, Json], object]], Doctor]:
     """Makes a doctor of an edit to the last reply that has a list in full, for the whole levee."""
 
     def register(edit: Callable[[Record, Json], object]) -> Doctor:
         def spoil(c: Record) -> Spoiled:
             for e, a in replies(c, "/v1/latest"):
-                if a[needs] and a["label"] != "unavailable" and not {"top", "subregions"} & set(Query(e["path"]).p):
+                if a[needs] and a["label"] != "unavailable" and not {"top", "subregions"} & set(Query(e["path"]).p) and suits(c, a):
                     edit(c, a)
                     return [edited(e, a)]
             return None
@@ -155,11 +155,25 @@ def a_sensor_is_listed_twice(_: Record, a: Json) -> None:
     a["sensors"].insert(0, a["sensors"][0])
 
 
-@spoils("P261", "silent")
-def silent_sensors_are_hidden(_: Record, a: Json) -> None:
+def hide_the_silent(a: Json) -> None:
     a["silent"] = []
     for counted in [a, *a["subregions"]]:
         counted["census"]["silent"] = 0
+
+
+def lists_a_dead_sensor(c: Record, a: Json) -> bool:
+    """One that is only unheard has taken a reading since, so the truth does not show that it must be silent."""
+    return any(r["time"] and not any(ms(r["time"]) < t <= ms(a["to"]) for t in c.truth.by_sensor[r["sensor"]]) for r in a["silent"])
+
+
+@spoils("P260", "silent")
+def silent_sensors_are_left_uncounted(_: Record, a: Json) -> None:
+    hide_the_silent(a)
+
+
+@spoils("P261", "silent", lists_a_dead_sensor)
+def dead_sensors_are_hidden(_: Record, a: Json) -> None:
+    hide_the_silent(a)
 
 
 @spoils("P262", "places")

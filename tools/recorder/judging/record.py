@@ -69,6 +69,7 @@ class Record:
         self.resumed = resumed_by([e for e in self.of("get") if e["s"] > self.restored and "status" in e])
         # Beyond the fault model, only some promises still bind.
         self.binding: list[str] | None = self.said["beyond"][0]["promises"] if self.said["beyond"] else None
+        self.new_roots = [(e["s"], e["r"]) for e in self.of("command") if e["line"].startswith("replace-root")]
         self.read_faults()
         self.read_orders()
         self.first_clear = min([e["s"] for e in self.of("post") if e["path"].endswith("/clear")], default=INF)

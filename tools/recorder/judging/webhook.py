@@ -11,19 +11,28 @@ from judging.record import CONTROLS, Record
 from judging.truth import ms
 
 
+def signature(secret: str, e: Json) -> str:
+    signed = "%s.%s.%s" % (e["head"]["webhook-id"], e["head"]["webhook-timestamp"], e["body"])
+    return "v1," + base64.b64encode(hmac.digest(base64.b64decode(secret.removeprefix("whsec_")), signed.encode(), hashlib.sha256)).decode()
+
+
+def secrets_at(rec: Record, secrets: list[str], t: int) -> list[str]:
+    """A new root brings a new secret. While the command runs, either may sign."""
+    return secrets[sum(ended < t for _, ended in rec.new_roots) : 1 + sum(began < t for began, _ in rec.new_roots)]
+
+
 def webhook(rec: Record) -> None:
-    secret = next(json.loads(e["body"])["secret"] for e in rec.of("get") if e["path"] == "/v1/webhook/secret")
-    key = base64.b64decode(secret.removeprefix("whsec_"))
+    secrets = list(dict.fromkeys(json.loads(e["body"])["secret"] for e in rec.of("get") if e["path"] == "/v1/webhook/secret" and e.get("status") == 200))
     bodies: dict[str, str] = {}
     told: dict[str, list[Json]] = collections.defaultdict(list)
     for e in rec.of("hook"):
         rec.counts["webhook posts"] += 1
         head, notice = e["head"], json.loads(e["body"])
-        signed = base64.b64encode(hmac.digest(key, ("%s.%s.%s" % (head["webhook-id"], head["webhook-timestamp"], e["body"])).encode(), hashlib.sha256)).decode()
+        signed = any(signature(secret, e) in head["webhook-signature"].split() for secret in secrets_at(rec, secrets, e["r"]))
         rec.must(
             "P70",
             "signed",
-            "v1," + signed in head["webhook-signature"].split() and head["webhook-id"] == notice["id"] == head["idempotency-key"].strip('"'),
+            signed and head["webhook-id"] == notice["id"] == head["idempotency-key"].strip('"'),
             notice["id"],
         )
         rec.must(
@@ -51,7 +60,10 @@ def webhook(rec: Record) -> None:
         rec.must("P68", "every replica delivers", posts, "no %s from %s to %s" % (said["kind"], rec.clock(said["since"]), rec.clock(said["s"])))
     if rec.restored < INF:
         rec.must("P71", "the webhook outlasts a restore", any(e["r"] > rec.restored for e in rec.of("hook")))
+    named = min((said["s"] for said in rec.said["receiver named"]), default=0)
     for name, notices in told.items():
+        if notices[0]["alarm"]["closed"] and ms(notices[0]["alarm"]["closed"]) < named:
+            continue  # It was over before the network had a webhook, so there is nobody to call.
         # Two replicas may have opened it under different ids, and have compared them only once it had closed.
         aliases = notices[0]["alarm"].get("includes", []) if notices[0]["event"] == "closed" else []
         firsts = [notices[0], *(told[alias][0] for alias in aliases if alias in told)]

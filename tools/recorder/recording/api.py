@@ -29,7 +29,7 @@ class Api(Network):
             return http.client.HTTPSConnection(url.netloc, timeout=timeout, context=ssl.create_default_context(cadata=self.ca))
         return http.client.HTTPConnection(url.netloc, timeout=timeout)
 
-    def call(self, replica: int, path: str, body: Json | None = None, token: str | None = None, timeout: float = 4, compressed: bool = False) -> Json:
+    def call(self, replica: int, path: str, body: object = None, token: str | None = None, timeout: float = 4, compressed: bool = False) -> Json:
         entry: Json = dict(c=replica, path=path, s=now())
         headers = {"Authorization": "Bearer " + (token or self.token), "User-Agent": "recorder", "Accept-Encoding": "gzip" if compressed else "identity"}
         connection = self.connect(replica, timeout)

@@ -31,6 +31,7 @@ class Run(Api):
         if history:
             self.up(*made)
             history(self)
+        self.say("receiver named")
         self.up(*made, "--webhook", self.receiver.url)
         status = self.until(lambda: self.read(0, "/v1/status"), 90)
         self.began = millis(status["start"])

@@ -1,0 +1,130 @@
+"""Loggers post without a pause while disks are lost, standbys take over, and the network grows, is restored or gets a new root."""
+
+from common import GATEWAY, now
+from drills.kit import drill, four_shards, restore, scenario, strike, takers
+from drills.standbys import FIRST_STANDBY, lose
+from recording.gauges import Gauges
+from recording.run import Run
+
+PACKING = "{seal_after: 1m}"  # Posts are packed and deleted every minute.
+
+
+def begin(r: Run, length: float) -> Gauges:
+    r.at(20)
+    gauges = Gauges(r, length)
+    gauges.declare(range(r.subregions))
+    gauges.start()
+    r.sleep(10)
+    return gauges
+
+
+def end(r: Run, gauges: Gauges, *spiked: int) -> None:
+    r.finish(20)
+    gauges.ask_everything()
+    for n in spiked:
+        r.expect("P863", "a confirmed reading beyond a limit raises an alarm", all(gauges.alarmed(server, n) for server in r.servers()), n)
+
+
+def wipe_every_control(r: Run) -> None:
+    r.fault(*[f"{what} control {n}" for what in ("wipe", "restart") for n in r.ports])
+
+
+def spike(r: Run, gauges: Gauges, server: int, subregion: int) -> None:
+    r.expect("P860", "a post is confirmed", r.until(lambda: gauges.spike(server, subregion), 30), f"server {server}, subregion {subregion}")
+
+
+@drill(scenario(subregions=6, sensors=60, flood="1-4", protocol=PACKING))
+def gauges_lose_disks(r: Run) -> None:
+    """Each replica loses its disk just after it has confirmed a post, then both do, and then one does while storage is out."""
+    gauges = begin(r, 0.5)
+    r.fault("snapshot control 0", "snapshot control 1", "snapshot storage 2")
+    for n, what in enumerate(("wipe", "rollback")):
+        r.sleep(15)
+        spike(r, gauges, n, n)
+        strike(r, f"control {n}", what, 3)
+        r.whole()
+    strike(r, "storage 2", "rollback", 3)
+    r.whole()
+    strike(r, "storage 3", "wipe", 3)
+    r.whole()
+    r.at(140)
+    spike(r, gauges, 0, 2)
+    wipe_every_control(r)
+    r.whole()
+    r.fault("cut storage 0-4 --from backhaul")
+    r.sleep(15)
+    spike(r, gauges, 1, 3)
+    strike(r, "control 1", "wipe", 3)
+    r.sleep(20)
+    strike(r, "control 0", "kill", 10)
+    r.fault("heal storage 0-4")
+    r.whole()
+    r.sleep(10)
+    wipe_every_control(r)
+    end(r, gauges, 0, 1, 2, 3)
+
+
+@drill(four_shards(("2-5", 5)) + f"protocol: {PACKING}\n")
+def gauges_on_a_standby(r: Run) -> None:
+    """Two standbys take posts. One shard's replicas are back with old disks, and the other's with empty ones."""
+    gauges = begin(r, 0.1)
+    r.fault("snapshot control 2", "snapshot control 3")
+    r.at(75)
+    spike(r, gauges, 2, 3)
+    lose(r, 1, 3)
+    spike(r, gauges, GATEWAY, 4)
+    r.sleep(60)
+    spike(r, gauges, FIRST_STANDBY + 3, 10)
+    r.fault("rollback control 2", "rollback control 3", "wipe control 6", "wipe control 7", *[f"restart control {n}" for n in (2, 3, 6, 7)])
+    end(r, gauges, 3, 4, 10)
+
+
+@drill(scenario(subregions=6, sensors=60, flood="1-4", protocol=PACKING, deployment="{shard_size: 3}"))
+def gauges_restored(r: Run) -> None:
+    """The network grows by a shard. A backup is taken while posts are packed, and is restored. Every control disk is then lost."""
+    gauges = begin(r, 0.5)
+    r.levee("grow --subregions 9")
+    r.whole()
+    gauges.declare(range(6, 9))
+    spike(r, gauges, 0, 7)
+    r.at(135)
+    restore(r)
+    r.whole()
+    r.sleep(50)
+    wipe_every_control(r)
+    end(r, gauges, 7)
+
+
+@drill(scenario(subregions=6, sensors=60, flood="1-4", protocol=PACKING, deployment="{shard_size: 3}"))
+def gauges_get_a_new_root(r: Run) -> None:
+    """The root is replaced with some posts packed and some not. Every control disk is lost at once, and again once the rest are packed."""
+    gauges = begin(r, 0.5)
+    r.at(100)
+    spike(r, gauges, 0, 4)
+    former, r.named = r.token, []  # Every named token ends.
+    began = now()
+    r.levee("replace-root")
+    for who in ("storage 0-5", "control 0-3", "radio 0", "sensors 0"):
+        r.caused("restart " + who, began)
+    r.named = []
+    r.get(0, "/v1/webhook/secret")
+    r.expect("P790", "no server takes a former token", not (found := takers(r, former, r.servers())), found)
+    r.whole()
+    wipe_every_control(r)
+    r.whole()
+    r.sleep(75)
+    strike(r, "storage 1", "wipe", 1)
+    r.whole()
+    wipe_every_control(r)
+    end(r, gauges, 4)
+
+
+@drill(scenario(subregions=5, sensors=40, flood="2-3", protocol="{retention: 3m}"))
+def gauges_outlive_retention(r: Run) -> None:
+    """Posts are older than the retention when a storage node loses its disk, and then every replica."""
+    gauges = begin(r, 0.5)
+    r.at(260)
+    strike(r, "storage 2", "wipe", 1)
+    r.whole()
+    wipe_every_control(r)
+    end(r, gauges)
