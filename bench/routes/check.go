@@ -17,7 +17,7 @@ import (
 
 const minute = api.Time(60_000)
 
-// copied is every pressure reading of eleven minutes, which ended a minute before they were read.
+// copied is every pressure reading of some time.
 type copied struct {
 	from, to    api.Time
 	bySubregion [][]api.Reading
@@ -25,14 +25,15 @@ type copied struct {
 	values []float64
 }
 
-func copyRows(ctx context.Context, c *client.Client) (*copied, error) {
+// copyLast copies so long a time, which ended so long ago.
+func copyLast(ctx context.Context, c *client.Client, ago, length time.Duration) (*copied, error) {
 	present, err := c.Overview(ctx, api.Query{Kind: "pressure", Last: time.Minute})
 	if err != nil {
 		return nil, err
 	}
-	rows := &copied{from: present.To - 12*minute, to: present.To - minute}
+	rows := &copied{from: present.To - api.Time((ago + length).Milliseconds()), to: present.To - api.Time(ago.Milliseconds())}
 	if rows.from < present.Started {
-		return nil, errors.New("the network has run for under twelve minutes: give it a past")
+		return nil, fmt.Errorf("the network has run for under %v: give it a past", ago+length)
 	}
 	for s := range present.Subregions {
 		a, err := c.Query(ctx, api.Query{Kind: "pressure", Subregions: []int{s}, From: rows.from, To: rows.to})
@@ -129,22 +130,29 @@ type sum struct {
 	lowest, highest float64
 }
 
-func (q *request) checkSum(subregion int, from, to api.Time, count int, lowest, highest *float64) error {
-	got, want := sum{count: count}, sum{}
-	if count > 0 {
-		got.lowest, got.highest = *lowest, *highest
+func sumOf(count int, lowest, highest *float64) sum {
+	if count == 0 {
+		return sum{}
 	}
+	return sum{count, *lowest, *highest}
+}
+
+func (s *sum) add(value float64) {
+	if s.count == 0 {
+		s.lowest, s.highest = value, value
+	}
+	*s = sum{s.count + 1, min(s.lowest, value), max(s.highest, value)}
+}
+
+func (q *request) checkSum(subregion int, from, to api.Time, count int, lowest, highest *float64) error {
+	got, want := sumOf(count, lowest, highest), sum{}
 	firstOf := func(subregion int) int {
 		i, _ := slices.BinarySearchFunc(q.want, subregion, func(r api.Reading, s int) int { return r.Subregion - s })
 		return i
 	}
 	for _, r := range q.want[firstOf(subregion):firstOf(subregion+1)] {
-		switch {
-		case r.Time <= from || r.Time > to:
-		case want.count == 0:
-			want = sum{1, r.Value, r.Value}
-		default:
-			want = sum{want.count + 1, min(want.lowest, r.Value), max(want.highest, r.Value)}
+		if from < r.Time && r.Time <= to {
+			want.add(r.Value)
 		}
 	}
 	if got != want {

@@ -6,6 +6,8 @@
 //
 // That network is flooded. Each request is about a new place, window and bound. Readings, overviews and series,
 // in any format and by any interface, are held against a copy of all rows, which is read one subregion at a time.
+//
+// With -clients it measures instead how many of the dearest summaries one control process gives in a second. summaries.sh starts a network for that.
 package main
 
 import (
@@ -30,6 +32,8 @@ import (
 type bench struct {
 	dir, levee string
 	times      int
+	clients    int
+	each       time.Duration
 	config     client.Config
 	client     *client.Client
 	http       http.Client
@@ -38,10 +42,12 @@ type bench struct {
 }
 
 func main() {
-	b := &bench{http: http.Client{Transport: &http.Transport{DisableCompression: true}}}
+	b := &bench{http: http.Client{Transport: &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: 1024}}}
 	flag.StringVar(&b.dir, "dir", "levee-data", "the `directory` of a running network, on this machine")
 	flag.StringVar(&b.levee, "levee", "levee", "the command-line `program`")
 	flag.IntVar(&b.times, "times", 7, "how many times to ask each way")
+	flag.IntVar(&b.clients, "clients", 0, "measure the rates of summaries, with so many clients")
+	flag.DurationVar(&b.each, "each", 4*time.Second, "how long to measure each of those rates")
 	only := flag.String("only", "", "time only the routes whose names match this `pattern`")
 	seed := flag.Uint64("seed", rand.Uint64N(100_000), "of the queries")
 	flag.Parse()
@@ -62,7 +68,10 @@ func (b *bench) run(ctx context.Context, only string, seed uint64) (err error) {
 	if b.client, err = client.New(b.config); err != nil {
 		return err
 	}
-	rows, err := copyRows(ctx, b.client)
+	if b.clients > 0 {
+		return b.measureRates(ctx, b.clients, b.each)
+	}
+	rows, err := copyLast(ctx, b.client, time.Minute, 11*time.Minute)
 	if err != nil {
 		return err
 	}

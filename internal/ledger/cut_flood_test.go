@@ -11,10 +11,19 @@ import (
 )
 
 // CutFlood is a flooded shard in which every fourth link has been out for three minutes. Half of those sensors' digests are carried.
-type CutFlood struct{ *reporting }
+type CutFlood struct {
+	*reporting
+	cut bool
+}
+
+// NewFlood returns one whose links all stay.
+func NewFlood(tb testing.TB, subregions, sensors int) CutFlood {
+	return CutFlood{newReporting(tb, subregions, sensors, 10*time.Minute), false}
+}
 
 func NewCutFlood(tb testing.TB, subregions, sensors int) CutFlood {
-	o := CutFlood{newReporting(tb, subregions, sensors, 10*time.Minute)}
+	o := NewFlood(tb, subregions, sensors)
+	o.cut = true
 	for range 6 {
 		o.Pass(30 * time.Second)
 	}
@@ -31,7 +40,7 @@ func (o CutFlood) Pass(d time.Duration) {
 		}
 		t := reports(o.plan, o.r, slot)
 		t.Value, t.X = 900, uint8(slot.Sensor*37)
-		if home, _ := o.plan.Home(slot.Sensor); home%4 != 1 {
+		if home, _ := o.plan.Home(slot.Sensor); home%4 != 1 || !o.cut {
 			all = append(all, t)
 		} else if o.r.IntN(2) == 0 {
 			carried = append(carried, report.Digest{Claim: t.Claim(o.plan)})

@@ -57,6 +57,21 @@ func BenchmarkOutage(b *testing.B) {
 	})
 }
 
+// BenchmarkALoneStream is the ledger's and the feed's work for each label of everything alarming, with no outage.
+func BenchmarkALoneStream(b *testing.B) {
+	o, a := ledger.NewFlood(b, 200, 200), new(api.Answer)
+	feed := query.Feed{Choice: new(o.Alarming()).Choice(o.Plan())}
+	for b.Loop() {
+		q := o.Alarming()
+		q.Sheets, a.Sheets = true, nil
+		o.AppendParts(a, q)
+		feed.Confirm(feed.Begin(), a)
+		b.StopTimer()
+		o.Pass(query.AskEvery)
+		b.StartTimer()
+	}
+}
+
 // BenchmarkOutageBetweenProcesses is the work at each end for that shard's part of a gateway's round, but for the rows.
 // Half a second passes between two rounds.
 func BenchmarkOutageBetweenProcesses(b *testing.B) {

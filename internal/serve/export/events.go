@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/excerpt"
 )
 
 // Event appends a server-sent event to buf. Its data is one line of JSON.
@@ -18,6 +19,7 @@ func Event(buf []byte, e api.Event) ([]byte, error) {
 		begin(api.AnswerEvent)
 		p.answer(e.Answer)
 	case e.Change != nil:
+		p.buf = slices.Grow(p.buf, entriesSize(&e.Change.Entries)+entriesSize(&e.Change.Gone))
 		begin(api.ChangeEvent)
 		p.text("{")
 		p.entries(&e.Change.Entries)
@@ -34,6 +36,11 @@ func Event(buf []byte, e api.Event) ([]byte, error) {
 	}
 	p.text("\n\n")
 	return p.buf, p.err
+}
+
+// entriesSize estimates the length of their text. When links return, a change has megabytes.
+func entriesSize(e *api.Entries) int {
+	return excerpt.GapTextBytes*len(e.Gaps) + SharingFormats["json"].rowBytes*(len(e.Pending)+len(e.Readings))
 }
 
 // label gives the same bytes as encoding/json, which would take several times as long over the parts.
