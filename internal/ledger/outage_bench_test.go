@@ -9,9 +9,11 @@ import (
 	"example.com/levee/internal/ledger"
 	"example.com/levee/internal/ledger/availability"
 	"example.com/levee/internal/ledger/excerpt"
+	"example.com/levee/internal/ledger/latest"
 	"example.com/levee/internal/ledger/packed"
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/ledger/sheet"
+	"example.com/levee/internal/proto/roster"
 )
 
 var sound = ledger.Standing{Facts: availability.Sound()}
@@ -44,6 +46,17 @@ func BenchmarkOutage(b *testing.B) {
 		gaps = len(a.Gaps) + a.Unlisted.InSheets()
 		query.Abridge(o.Plan(), &q, a)
 		bytes = len(join.AppendPacked(nil, a, nil))
+	})
+	run("latest", func() {
+		q := o.Alarming()
+		q.Values, q.From, q.CountUpTo, q.CountGaps, q.Latest = roster.AllValues, q.To.Add(-2*time.Minute), q.To, true, &query.Latest{Top: 20, ByPlace: true}
+		q.EmptyAnswerIn(a)
+		for _, s := range q.Subregions {
+			_, _ = o.CountPart(a, q, s, sound, func() error { return nil })
+		}
+		_ = o.AppendLatest(a, q, func() error { return nil })
+		query.Conclude(o.Plan(), api.Query{}, a)
+		_, _ = latest.Merge(o.Plan(), &q, a)
 	})
 	feed := query.Feed{Choice: new(o.Alarming()).Choice(o.Plan())}
 	run("round", func() {

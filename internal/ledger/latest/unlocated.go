@@ -1,10 +1,8 @@
 package latest
 
 import (
-	"cmp"
 	"math"
 	"slices"
-	"sort"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/proto/roster"
@@ -45,6 +43,7 @@ func unlocatedPlaces(places []Place, plan *roster.Plan, scale *roster.Scale) (fo
 
 // somewhereIn returns the high ground that a subregion's words show now, and any markedly higher that they showed before.
 func somewhereIn(s int, words []word, plan *roster.Plan, limit float64) Place {
+	slices.SortFunc(words, func(a, b word) int { return int(a.Value) - int(b.Value) })
 	last := highestAtOneTime(words, plan, limit)
 	present := slices.DeleteFunc(words, func(w word) bool { return w.Silent })
 	p := Place{Subregion: s, Last: Cells - 1, Reporting: highGround(present, limit), unknown: true}
@@ -60,17 +59,21 @@ func somewhereIn(s int, words []word, plan *roster.Plan, limit float64) Place {
 // the last words of a short boil. But a boil that is not far over the limit shows only in the bands of several periods.
 var atOneTime = []roster.Period{2, 8}
 
-// highestAtOneTime returns the highest ground that the words of any such time show.
+// highestAtOneTime returns the highest ground that the words of any such time show. They are in order of value.
 func highestAtOneTime(words []word, plan *roster.Plan, limit float64) (highest tally) {
-	slices.SortFunc(words, func(a, b word) int { return cmp.Compare(a.Taken, b.Taken) })
-	for i, first := range words {
-		begins := plan.PeriodAt(first.Taken)
-		if i > 0 && plan.PeriodAt(words[i-1].Taken) == begins {
-			continue
+	firsts := make([]roster.Period, 0, 16)
+	for _, w := range words {
+		period := plan.PeriodAt(w.Taken)
+		if i, found := slices.BinarySearch(firsts, period); !found {
+			firsts = slices.Insert(firsts, i, period)
 		}
+	}
+	some := make([]word, 0, 128)
+	for _, first := range firsts {
 		for _, periods := range atOneTime {
-			end := i + sort.Search(len(words)-i, func(n int) bool { return words[i+n].Taken >= plan.PeriodStart(begins+periods) })
-			if high := highGround(slices.Clone(words[i:end]), limit); high.Count > 0 && (highest.Count == 0 || *high.mean() > *highest.mean()) {
+			from, end := plan.PeriodStart(first), plan.PeriodStart(first+periods)
+			some = slices.DeleteFunc(append(some[:0], words...), func(w word) bool { return w.Taken < from || w.Taken >= end })
+			if high := highGround(some, limit); high.Count > 0 && (highest.Count == 0 || *high.mean() > *highest.mean()) {
 				highest = high
 			}
 		}
@@ -78,12 +81,11 @@ func highestAtOneTime(words []word, plan *roster.Plan, limit float64) (highest t
 	return highest
 }
 
-// highGround sums up those of some words that show ground above a limit: a few that stand far above the others, or else all, or none. It sorts them.
+// highGround sums up those of some words that show ground above a limit: a few that stand far above the others, or else all, or none. They are in order of value.
 func highGround(words []word, limit float64) tally {
 	if len(words) < fewestApart {
 		return tally{}
 	}
-	slices.SortFunc(words, func(a, b word) int { return cmp.Compare(a.Value, b.Value) })
 	bar := words[len(words)/2].Value.Float() + beyondScatter
 	if i := slices.IndexFunc(words, func(w word) bool { return w.Value.Float() >= bar }); i >= 0 && len(words)-i >= fewestApart {
 		words = words[i:]
