@@ -137,6 +137,8 @@ var narrowPlants = []plant{
 		{"alarm/watch/danger_monitor.go", "date: w.clock.Date(),", "date: w.clock.Now(),"},
 		{"shard/control/schedule.go", "n.watchOverrun()", ""},
 	}},
+	{"label/a-view-outlives-a-carried-digest", "ledger TestViewsChangeNoCarriedDigest", []edit{{"ledger/carried.go", "l.markBeat(d.Sensor)", ""}}},
+	{"stream/a-sheet-of-gaps-is-never-cut-again", "ledger TestViewsAndSheetsChangeNoGapAsOutagesComeAndGo", []edit{{"ledger/excerpt/cutter.go", " && alike(c.to, o.to)", ""}}},
 	{"label/a-view-outlives-a-report", "ledger TestViewsChangeNoSilence", []edit{{"ledger/track.go", "l.endViews(id)", ""}}},
 	{"replication/rival-branch-refused", "shard/control TestEveryBranchOutlivesARollingReplacementOfDisks", []edit{
 		{"proto/signedlog/archive.go", "case !b.Genuine(a.public):", "case !b.Genuine(a.public), b.Head.Seq <= a.Vector().Of(b.Head.Incarnation).Seq:"},
