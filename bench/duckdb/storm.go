@@ -40,7 +40,7 @@ from peaks left join overs using (subregion) left join rises using (subregion) o
 
 // calendarSQL sums up each day, week or month of a zone. A step has the times after its beginning, up to and including its end.
 const calendarSQL = `
-select subregion, least({to}, epoch_ms(timezone('{zone}', date_trunc('{unit}', timezone('{zone}', time - interval 1 ms)) + interval 1 {unit}))) as ms,
+select subregion, least({to}, epoch_ms(timezone('{zone}', date_trunc('{unit}', timezone('{zone}', time - interval 1 millisecond)) + interval 1 {unit}))) as ms,
   count(*), round(min(value) * 10)::int, round(max(value) * 10)::int, count(*) filter (round(value * 10) > {limit})
 from {readings} group by all order by all`
 
