@@ -411,6 +411,38 @@ paths:
           description: The rules, with their defaults filled in.
           content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/trial:
+    parameters: [{$ref: "#/components/parameters/era"}]
+    get:
+      operationId: tryRules
+      summary: The danger alarms that some rules would have raised in a past window
+      description: >-
+        It changes nothing, and a viewer may ask. In each shard, the window's hours times the subregions may be 50,000. The rules may begin
+        to stand 20,000 times.
+      parameters:
+        - name: rules
+          in: query
+          required: true
+          description: "The whole list in JSON, as `/v1/rules/apply` takes it. `[]` stands for the default rules."
+          example: '[{"above": 90, "share": 0.05, "count": 20}]'
+          schema: {type: string}
+        - $ref: "#/components/parameters/subregions"
+        - $ref: "#/components/parameters/district"
+        - $ref: "#/components/parameters/last"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+      responses:
+        "200": {$ref: "#/components/responses/Trial"}
+        "503": {$ref: "#/components/responses/StrandedTrial"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: tryRulesByForm
+      summary: The same as GET, with any of its parameters in a form
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses:
+        "200": {$ref: "#/components/responses/Trial"}
+        "503": {$ref: "#/components/responses/StrandedTrial"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/rules/apply:
     parameters: [{$ref: "#/components/parameters/era"}]
     post:
@@ -1023,6 +1055,10 @@ components:
       content:
         application/json: {schema: {$ref: "#/components/schemas/Peaks"}}
         text/csv: {schema: {type: string}}
+    Trial:
+      description: The alarms that would have been raised.
+      headers: *labelledHeaders
+      content: {application/json: {schema: {$ref: "#/components/schemas/Trial"}}}
     Latest:
       description: The newest readings. The status is 409 if the label is not complete and `require=complete` was given.
       headers:
@@ -1090,6 +1126,12 @@ components:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
         application/json: {schema: {$ref: "#/components/schemas/Peaks"}}
         text/csv: {schema: {type: string}}
+    StrandedTrial:
+      description: *stranded
+      headers: *strandedHeaders
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+        application/json: {schema: {$ref: "#/components/schemas/Trial"}}
     StrandedProof:
       description: *stranded
       headers: *strandedHeaders
@@ -1789,7 +1831,7 @@ components:
         cells:
           description: The cells of a danger or a silence, from the west. Those side by side that are in one state are one entry.
           type: array
-          items:
+          items: &cellRun
             type: object
             required: [km, step]
             properties:
@@ -2147,6 +2189,54 @@ components:
         above: {type: number, description: "Present if a band proves that some reading was above this, and so above the peak."}
         at_most: {type: number, nullable: true, description: "The highest that the peak can have been. It is null if a slot is silent, a band has no upper edge, or the subregion is unavailable."}
         gaps: {type: array, description: "The five highest of those bands, and then the five longest silences.", items: {$ref: "#/components/schemas/Gap"}}
+    Trial:
+      description: >-
+        The rules are judged by all that has arrived since, as if it had come on time. The parts are those of a query for the values that the
+        rules count, from as far before `from` as they look back. So in a `complete` part, no missing reading can have been beyond a limit.
+      allOf:
+        - $ref: "#/components/schemas/Review"
+        - type: object
+          required: [rules, unwatched, alarms, gaps]
+          properties:
+            rules: {type: array, description: With their defaults filled in., items: {$ref: "#/components/schemas/Rule"}}
+            unwatched: {type: array, description: The subregions that no rule covers., items: {type: integer}}
+            alarms: {type: array, description: In the order in which they would have opened., items: {$ref: "#/components/schemas/TriedAlarm"}}
+            gaps:
+              type: array
+              description: Each subregion's first ten, of those that could have met a rule.
+              items: {allOf: [{$ref: "#/components/schemas/Gap"}, {type: object, required: [kind], properties: {kind: {$ref: "#/components/schemas/Kind"}}}]}
+    TriedAlarm:
+      description: A time in which some rule stood in a block, without a break. One that stood already opens at the window's start.
+      type: object
+      required: [subregions, km, label, opened, closed, level, rules, peak, cells, spells]
+      properties:
+        subregions: {type: array, items: {type: integer}}
+        stretches: {type: array, items: {type: string}}
+        km: *length
+        label: {$ref: "#/components/schemas/Label"}
+        opened: {$ref: "#/components/schemas/Time"}
+        closed: {type: string, format: date-time, nullable: true, description: Null if it would be open at the window's end.}
+        level: {allOf: [{$ref: "#/components/schemas/Level"}], description: The gravest of its rules.}
+        rules: {type: array, description: In the order in which they were first met., items: {type: string}}
+        peak: {$ref: "#/components/schemas/Peak"}
+        cells: {type: array, description: "Those in which a rule was met, each at its worst.", items: *cellRun}
+        spells: {type: array, items: {$ref: "#/components/schemas/Spell"}}
+        location: {$ref: "#/components/schemas/Location"}
+        protects: {$ref: "#/components/schemas/Protects"}
+        stretch_km: {$ref: "#/components/schemas/StretchKM"}
+    Spell:
+      description: A time in which one rule stood in one subregion. Missing readings never end one.
+      type: object
+      required: [rule, level, subregion, from, last_met, until, km, peak]
+      properties:
+        rule: {type: string}
+        level: {$ref: "#/components/schemas/Level"}
+        subregion: {type: integer}
+        from: {$ref: "#/components/schemas/Time"}
+        last_met: {$ref: "#/components/schemas/Time"}
+        until: {type: string, format: date-time, nullable: true, description: Null if it had not ended by the window's end.}
+        km: *length
+        peak: {$ref: "#/components/schemas/Peak"}
     Settings:
       type: object
       required: [control, edition, retention, seal_after, remind, stretches, districts, webhook, subregions, spares, replicas, growth]

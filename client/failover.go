@@ -381,7 +381,7 @@ func final(err error) bool {
 
 func (c *Client) send(ctx context.Context, base string, r request) (*http.Response, error) {
 	method, body := r.method, r.body
-	path, form := moveSensorsToForm(r.path)
+	path, form := moveListToForm(r.path)
 	if form != "" {
 		method, body = http.MethodPost, []byte(form)
 	}

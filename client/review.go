@@ -18,6 +18,15 @@ func (c *Client) ExportPeaks(ctx context.Context, q api.PeaksQuery, format strin
 	return c.readSlowly(ctx, "/v1/peaks", q.Subregions, q.Values(), format)
 }
 
+// TryRules returns the alarms that some rules would have raised in a past window. It changes nothing.
+func (c *Client) TryRules(ctx context.Context, q api.TrialQuery) (*api.Trial, error) {
+	params, err := q.Values()
+	if err != nil {
+		return nil, err
+	}
+	return decoded[api.Trial](c.readSlowly(ctx, "/v1/rules/trial", q.Subregions, params, "json"))
+}
+
 // ExportSeries returns a series as the server wrote it: in "json", or as a table in "csv" or "arrow", with a label in each row.
 func (c *Client) ExportSeries(ctx context.Context, q api.SeriesQuery, format string) (*Reply, error) {
 	return c.readSlowly(ctx, "/v1/series", q.Subregions, q.Values(), format)

@@ -227,11 +227,16 @@ func (e *Episode) Reminder(now, due roster.Time) *Event {
 }
 
 // cellRuns returns the cells of a danger or a silence that are open or ask, from the west.
-func (in Incident) cellRuns(closed bool) (runs []api.CellRun) {
+func (in Incident) cellRuns(closed bool) []api.CellRun {
 	var all []api.CellRun
 	for i := range in {
 		all = append(all, in[i].cells(closed)...)
 	}
+	return JoinCells(all)
+}
+
+// JoinCells sorts single cells from the west, keeps the worse of each, and joins like ones that lie side by side.
+func JoinCells(all []api.CellRun) (runs []api.CellRun) {
 	slices.SortStableFunc(all, func(a, b api.CellRun) int {
 		if a.Unplaced != b.Unplaced { // those come last
 			return map[bool]int{true: 1, false: -1}[a.Unplaced]

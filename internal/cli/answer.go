@@ -62,11 +62,17 @@ func printLabelAs(w io.Writer, a *api.Answer, meaning string) {
 
 // addGapsUnder follows a table with one of some gaps, and returns that.
 func addGapsUnder(w *bufio.Writer, t *table, title, kind string, gaps []api.Gap) *table {
-	t = nextSection(w, t, title, "TIME", "SUBREGION", "SENSOR", "LAST KM", "BAND", "WITNESSES", "CAUSE", "REASON")
+	t = nextSection(w, t, title, gapColumns...)
 	for _, g := range gaps {
-		t.row(gapTime(g), g.Subregion, g.Sensor, kmText(g.KM), bandText(g.Band, kind), g.Witnesses, gapCause(g, kind), g.Reason)
+		addGap(t, kind, g)
 	}
 	return t
+}
+
+var gapColumns = []any{"TIME", "SUBREGION", "SENSOR", "LAST KM", "BAND", "WITNESSES", "CAUSE", "REASON"}
+
+func addGap(t *table, kind string, g api.Gap) {
+	t.row(gapTime(g), g.Subregion, g.Sensor, kmText(g.KM), bandText(g.Band, kind), g.Witnesses, gapCause(g, kind), g.Reason)
 }
 
 // addGaps follows a table with the gaps and pending entries, and returns the last table.

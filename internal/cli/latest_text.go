@@ -107,7 +107,7 @@ func addPlaces(w *bufio.Writer, previous *table, l *api.Latest) *table {
 		if p.PlaceUnknown {
 			km = "place unknown"
 		}
-		t.row(km, strings.TrimPrefix(api.Subregions{p.Subregion}.Named(p.Stretches), "subregion ")+api.Whereabouts{Protects: p.Protects}.Words(),
+		t.row(km, subregionsCell([]int{p.Subregion}, p.Stretches, p.Protects),
 			figure(p.Mean, 1, "-"), figure(p.Highest, 1, "-"), trend, fmt.Sprint(p.Census.Over, " of ", p.Census.Reporting), silent, p.Label)
 	}
 	return t

@@ -141,7 +141,7 @@ func printPeaks(out io.Writer, p *api.Peaks) error {
 		if r := place.Peak; r != nil {
 			peak, km, at = figure(&r.Value, 1, ""), kmText(&r.KM), r.Time.UTC().Format(time.DateTime)
 		}
-		t.row(strings.TrimPrefix(api.Subregions{place.Subregion}.Named(place.Stretches), "subregion ")+api.Whereabouts{Protects: place.Protects}.Words(),
+		t.row(subregionsCell([]int{place.Subregion}, place.Stretches, place.Protects),
 			peak, km, at, timeOverText(place.Over), riseText(place.Rise), hiddenText(&place), place.Label)
 		if place.Hidden != nil && len(place.Hidden.Gaps) > 0 {
 			gaps = append(gaps, place.Hidden.Gaps[0])
@@ -152,6 +152,12 @@ func printPeaks(out io.Writer, p *api.Peaks) error {
 	}
 	_ = t.flush()
 	return w.Flush()
+}
+
+// subregionsCell is as in "12 (Pump house), protects Eastwick".
+func subregionsCell(subregions api.Subregions, stretches, protects []string) string {
+	_, numbers, _ := strings.Cut(subregions.Named(stretches), " ")
+	return numbers + api.Whereabouts{Protects: protects}.Words()
 }
 
 func timeOverText(o *api.TimeOver) string {

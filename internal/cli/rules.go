@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 
@@ -15,8 +16,8 @@ import (
 func rulesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "rules",
-		Short:   "Show the rules of danger alarms, or change them",
-		Example: "  levee rules\n  levee rules --yaml > rules.yaml\n  levee rules apply rules.yaml --comment 'spring tide'",
+		Short:   "Show the rules of danger alarms, try others on the past, or change them",
+		Example: "  levee rules\n  levee rules --yaml > rules.yaml\n  levee rules try rules.yaml --last 7d\n  levee rules apply rules.yaml --comment 'spring tide'",
 		Args:    cobra.NoArgs,
 	}
 	find, asJSON := clusterFlags(cmd), addJSONFlag(cmd)
@@ -38,7 +39,7 @@ func rulesCommand() *cobra.Command {
 		}
 		return err
 	})
-	cmd.AddCommand(applyRulesCommand(find, asJSON))
+	cmd.AddCommand(applyRulesCommand(find, asJSON), tryRulesCommand(find, asJSON))
 	return cmd
 }
 
@@ -85,17 +86,9 @@ own rules. 'danger: []' then brings back the network's.`,
 	note := noteFlags(cmd)
 	requestIDFlag(cmd, note)
 	cmd.RunE = withClient(find, func(cmd *cobra.Command, args []string, c *client.Client) error {
-		text, err := readUpTo(args[0], scenario.MaxFileSize)
-		if err != nil {
-			return usageError(err)
-		}
-		status, err := c.Status(cmd.Context(), 0)
+		rules, status, err := readRules(cmd.Context(), c, args[0])
 		if err != nil {
 			return err
-		}
-		rules, err := scenario.ParseRules(args[0], text, status)
-		if err != nil {
-			return usageError(err)
 		}
 		district, err := ruledDistrict(cmd, status)
 		if err != nil {
@@ -112,6 +105,23 @@ own rules. 'danger: []' then brings back the network's.`,
 		return pendingIfLacking(applied.Reach, repeatOf(applied.Applied))
 	})
 	return cmd
+}
+
+// readRules returns the danger list of a file, and the status of the network that it was read for.
+func readRules(ctx context.Context, c *client.Client, path string) ([]api.Rule, *api.Status, error) {
+	text, err := readUpTo(path, scenario.MaxFileSize)
+	if err != nil {
+		return nil, nil, usageError(err)
+	}
+	status, err := c.Status(ctx, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	rules, err := scenario.ParseRules(path, text, status)
+	if err != nil {
+		return nil, nil, usageError(err)
+	}
+	return rules, status, nil
 }
 
 func printRules(cmd *cobra.Command, c *client.Client, asJSON bool, rules *api.Rules) error {

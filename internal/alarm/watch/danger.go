@@ -11,7 +11,6 @@ import (
 	"example.com/levee/internal/alarm/cell"
 	"example.com/levee/internal/alarm/danger"
 	"example.com/levee/internal/alarm/watched"
-	"example.com/levee/internal/ledger/observed"
 	"example.com/levee/internal/ledger/rate"
 	"example.com/levee/internal/proto/roster"
 )
@@ -252,27 +251,12 @@ func (j *dangerJudge) metSinceWatermark(l evaluation, st stand) bool {
 
 // mayCross reports whether what is unknown could meet a rule across a border that a place is near.
 func (j *dangerJudge) mayCross(l evaluation, r *danger.Rule, where api.KMRange, silent int) bool {
-	end := j.plan.WatermarkAt(l.present)
-	return r.Within > 0 && slices.ContainsFunc([]int{-1, +1}, func(side int) bool {
-		s := l.subregion
-		border := float64(s+max(0, side)) * j.plan.Length / 1000
-		if !j.plan.Joined(s, s+side) || !j.ledger.Covers(s+side) || where != (api.KMRange{}) && max(where.From-border, border-where.To) > r.Within/1000 {
-			return false
-		}
-		other := danger.Side{Readings: l.seen.read(s+side, r, r.Window(), end), Silent: j.ledger.SilentBeside(s, s+side, r.Measures, end.Add(-r.Window()), end)}
-		return r.MayCross(danger.Side{Readings: l.seen.read(s, r, r.Window(), end), Silent: silent}, other, side)
-	})
+	return l.seen.MayCross(l.subregion, r, j.plan.WatermarkAt(l.present), where, silent, j.ledger)
 }
 
-// watched reports whether a place is still heard from: retired sensors owe
-// nothing, so without them a flooded subregion would look calm.
+// watched reports whether a place is still heard from.
 func (j *dangerJudge) watched(l evaluation, r *danger.Rule, where api.KMRange) bool {
-	window := max(r.Window(), j.plan.Period)
-	heard := l.seen.read(l.subregion, r, window, j.plan.WatermarkAt(l.present))
-	usual := observed.UsualOf(j.plan, j.census.in(l.subregion, l.present).Usual[r.Measures], window)
-	near := api.KMRange{From: where.From - j.plan.Range/1000, To: where.To + j.plan.Range/1000}
-	return float64(len(heard)) >= usual/3 &&
-		slices.ContainsFunc(heard, func(h danger.Reading) bool { return h.Placed && near.Contains(j.plan.KM(l.subregion, h.X)) })
+	return l.seen.Watched(l.subregion, r, j.plan.WatermarkAt(l.present), where, j.census.in(l.subregion, l.present).Usual[r.Measures])
 }
 
 // end ends a rule once it has been asked to for danger.CalmFor.

@@ -45,19 +45,9 @@ func (e *evidence) silent(kind roster.Kind, during alarm.Span) int {
 	return n
 }
 
-// peak returns that of the subregion's readings of some time. A length across a border has its alarm on one side, and
-// may have its highest readings on the other. So those count too, if such a length meets the rule as that time ends.
+// peak returns that of the subregion's readings of some time, and of any that count with them across a border.
 func (e *evidence) peak(r *danger.Rule, during alarm.Span) *api.Peak {
-	s, plan := e.subregion, e.judge.plan
-	peak := r.Peak(plan, s, e.uncounted(0, r.Measures, during))
-	for _, side := range []int{-1, +1} {
-		if r.Within > 0 && r.Across(e.Tally(s, r, during.To), e.Beside(s, r, during.To), side) {
-			if p := r.Peak(plan, s+side, r.Adjoining(e.uncounted(side, r.Measures, during), side)); p.Beats(peak) {
-				peak = p
-			}
-		}
-	}
-	return peak
+	return e.Peak(e.subregion, r, during)
 }
 
 // likeOf returns a peak of the measure and direction that a rule is about.

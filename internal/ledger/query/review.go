@@ -16,6 +16,12 @@ type Peaks struct {
 	Limit roster.Value
 }
 
+// Trial is a query's subregions and window, and the rules to try there. None stands for the default ones.
+type Trial struct {
+	Query
+	Rules []api.Rule
+}
+
 // NarrowToAccounted cuts the window to the times that are accounted for, so that a label speaks for all of it.
 // If it has none it stays as it is, and will be unavailable.
 func (q *Query) NarrowToAccounted(plan *roster.Plan) (hasAny bool) {

@@ -12,7 +12,7 @@ import (
 
 // placedPaths are the routes that take subregions, and so take district in its place. A test holds them to api/openapi.yaml.
 var placedPaths = []string{
-	"/v1/readings", "/v1/readings/stream", "/v1/overview", "/v1/series", "/v1/peaks", "/v1/latest", "/v1/proof", "/v1/export/readings", "/v1/export/records",
+	"/v1/readings", "/v1/readings/stream", "/v1/overview", "/v1/series", "/v1/peaks", "/v1/rules/trial", "/v1/latest", "/v1/proof", "/v1/export/readings", "/v1/export/records",
 	"/v1/status", "/v1/alarms", "/v1/maintenance", "/v1/sensors", "/v1/actions", "/v1/report", "/v1/map", consoleStatusPath,
 	instrumentsPath, instrumentReadingsPath, instrumentStreamPath,
 }

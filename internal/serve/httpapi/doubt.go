@@ -15,7 +15,7 @@ import (
 // An answer's label says what it is worth. Every other reply has only the header and `unreachable` to say that it may be short or old.
 
 // labelledPaths are the paths whose replies are marked by what they say: see marks.go.
-var labelledPaths = []string{"/v1/readings", "/v1/readings/stream", "/v1/overview", "/v1/series", "/v1/peaks", "/v1/latest", "/v1/proof",
+var labelledPaths = []string{"/v1/readings", "/v1/readings/stream", "/v1/overview", "/v1/series", "/v1/peaks", "/v1/rules/trial", "/v1/latest", "/v1/proof",
 	instrumentsPath, instrumentReadingsPath, instrumentStreamPath}
 
 func (r *route) labelled() bool { return slices.Contains(labelledPaths, r.path) }

@@ -9,9 +9,9 @@ import (
 	"example.com/levee/api"
 )
 
-// formPaths are the routes that take a list of sensors. That may be too long for a URL, so they may also be asked
+// formPaths are the routes that take a list of sensors or of rules. That may be too long for a URL, so they may also be asked
 // by POST, with any of their parameters in a form. Such a request is served as the GET, and changes nothing.
-var formPaths = []string{"/v1/readings", "/v1/readings/stream", "/v1/overview", "/v1/series", "/v1/peaks", "/v1/latest", "/v1/proof", shardStreamPath}
+var formPaths = []string{"/v1/readings", "/v1/readings/stream", "/v1/overview", "/v1/series", "/v1/peaks", "/v1/rules/trial", "/v1/latest", "/v1/proof", shardStreamPath}
 
 // mostFormBytes has room for the longest list of sensors.
 const mostFormBytes = 2 << 20

@@ -29,6 +29,9 @@ func TestAQueryMayComeAsAForm(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
 	for _, path := range formPaths[:len(formPaths)-1] {
+		if path == "/v1/rules/trial" {
+			continue // it takes rules and no sensors, and TestATrialTakesTheMostRulesAndNamesAShardThatIsOut sends those
+		}
 		for form, want := range map[string]struct {
 			status int
 			says   string

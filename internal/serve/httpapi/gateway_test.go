@@ -124,6 +124,7 @@ func TestAGatewayAnswersEveryRouteAsAControlProcessDoes(t *testing.T) {
 		params[path] = "kind=pressure&" + window
 	}
 	params["/v1/latest"], params[consoleStatusPath] = "kind=pressure", "only=own"
+	params["/v1/rules/trial"] = "rules=[]&" + window
 	for _, r := range slices.Concat(routes, privateRoutes) {
 		if strings.HasSuffix(r.path, "/stream") || strings.HasSuffix(r.path, "/profile") || slices.Contains([]string{exchangePath, surveyPath, peer.ReissuesPath}, r.path) {
 			continue // these have no end, or are for other processes

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"reflect"
 	"slices"
 	"strings"
@@ -65,6 +66,7 @@ func TestOpenAPIDescribesEveryRouteAndItsReplies(t *testing.T) {
 		"200 GET /v1/latest?kind=pressure", "200 GET /v1/latest?kind=pressure&by=place&top=3&gaps=count", "409 GET /v1/latest?kind=pressure&format=csv&require=complete",
 		"200 GET /v1/series?kind=pressure&last=1h&step=1d&zone=Asia/Kathmandu", "200 GET /v1/series?kind=pressure&last=1h&format=csv",
 		"200 GET /v1/peaks?kind=pressure&last=1h&by=rise&top=5", "200 GET /v1/peaks?kind=pressure&last=1h&format=csv", "400 GET /v1/peaks?kind=moisture&last=1h&by=over",
+		"200 GET /v1/rules/trial?last=1h&rules=" + url.QueryEscape(`[{"above":80}]`), "400 GET /v1/rules/trial?last=1h&rules=no",
 		"200 GET /v1/rules", `200 POST /v1/rules/apply {"rules":[{"above":85,"subregions":"1"}]}`, "200 GET /v1/rules",
 		`200 POST /v1/notes {"comment":"boil"}`, "200 GET /v1/actions?last=1h", "200 GET /v1/alarms?last=1h", "200 GET /v1/report?last=1h",
 		`200 POST /v1/tokens/add {"name":"dana","role":"viewer"}`, "200 GET /v1/tokens", "200 POST /v1/tokens/dana/revoke",
@@ -131,7 +133,7 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 		api.Instrument{}, api.InstrumentsApplied{}, api.InstrumentStatus{}, api.Posted{}, api.InstrumentAnswer{}, api.InstrumentPart{}, api.InstrumentGap{}, api.InstrumentStep{},
 		api.Control{}, api.Webhook{}, api.WebhookSecret{}, api.Notice{},
 		api.Peak{}, api.Rate{}, api.LocalRate{}, api.Stage{}, api.Stretch{}, api.District{}, api.Rule{}, api.Rules{}, api.DistrictRules{}, api.Series{}, api.Trend{}, api.Step{},
-		api.Peaks{}, api.PeakPlace{}, api.PeakReading{}, api.TimeOver{}, api.Rise{}, api.Hidden{},
+		api.Peaks{}, api.PeakPlace{}, api.PeakReading{}, api.TimeOver{}, api.Rise{}, api.Hidden{}, api.Trial{}, api.TriedAlarm{}, api.Spell{},
 	} {
 		typ := reflect.TypeOf(value)
 		var fields, described []string

@@ -55,7 +55,7 @@ func (c *call) host() string {
 
 // gatheredPaths are those whose replies a server puts together from the shards' parts, with no shard of its own.
 var gatheredPaths = map[string]bool{
-	"/v1/readings": true, "/v1/readings/stream": true, "/v1/overview": true, "/v1/series": true, "/v1/peaks": true, "/v1/latest": true,
+	"/v1/readings": true, "/v1/readings/stream": true, "/v1/overview": true, "/v1/series": true, "/v1/peaks": true, "/v1/rules/trial": true, "/v1/latest": true,
 	"/v1/status": true, consoleStatusPath: true, "/v1/alarms": true, "/v1/actions": true, "/v1/maintenance": true, "/v1/sensors": true, surveyPath: true,
 	instrumentsPath: true, instrumentReadingsPath: true, instrumentStreamPath: true,
 }

@@ -28,6 +28,7 @@ func questions() map[string]question {
 		join.OfferKind:         offerWatermark,
 		join.TrendsKind:        answerTrends,
 		join.PeaksKind:         answerPeaks,
+		join.TrialKind:         answerTrial,
 		join.RowsKind:          answerRows,
 		shardAlarms.name:       shardAlarms.answer,
 		shardOpenAlarms.name:   shardOpenAlarms.answer,

@@ -112,6 +112,7 @@ var routes = []route{
 	{"POST", "/v1/alarms/{id}/ack", desk, true, actOnAlarm(api.VerbAck)},
 	{"POST", "/v1/alarms/{id}/clear", desk, true, actOnAlarm(api.VerbClear)},
 	{"GET", "/v1/rules", viewer, true, (*Server).rules},
+	{"GET", "/v1/rules/trial", viewer, true, seenThrough((*Server).tryRules)},
 	{"POST", "/v1/rules/apply", desk, true, (*Server).applyRules},
 	{"GET", instrumentsPath, viewer, true, (*Server).instrumentList},
 	{"GET", instrumentReadingsPath, viewer, true, (*Server).instrumentReadings},

@@ -18,6 +18,7 @@ func TestAReplicaAnswersEveryReadingRouteAtOnceWhileItRuns(t *testing.T) {
 	parameters := map[string]string{
 		"/v1/readings": readings, "/v1/overview": readings, "/v1/series": readings, "/v1/peaks": readings, "/v1/proof": readings, "/v1/latest": "kind=pressure",
 		"/v1/export/readings": readings, "/v1/export/records": window, "/v1/report": window, instrumentReadingsPath: window, "/v1/instruments/schedules": "names=west",
+		"/v1/rules/trial": "rules=[]&" + window,
 	}
 	w.declareGauges()
 	var asking sync.WaitGroup

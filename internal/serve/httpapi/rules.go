@@ -55,12 +55,9 @@ func (s *Server) applyRules(c *call) error {
 	if change.Rules == nil {
 		return problem(http.StatusBadRequest, "rules is missing: give the whole list, or [] for the default rules")
 	}
-	book, err := danger.NewBook(s.Plan.InForce(), change.Rules)
-	if err == nil {
-		err = cmp.Or(book.CheckNames(s.Plan), book.CheckLengths(s.Plan), book.CheckWindows(s.Plan.InForce().Retention))
-	}
+	book, err := s.checkedBook(change.Rules)
 	if err != nil {
-		return badRequest(err)
+		return err
 	}
 	district, err := s.rulingDistrict(c, change.District, book)
 	if err != nil {
@@ -87,6 +84,18 @@ func (s *Server) applyRules(c *call) error {
 		return err
 	}
 	return c.writeJSON(http.StatusOK, applied)
+}
+
+// checkedBook refuses rules that could not be applied.
+func (s *Server) checkedBook(rules []api.Rule) (*danger.Book, error) {
+	book, err := danger.NewBook(s.Plan.InForce(), rules)
+	if err == nil {
+		err = cmp.Or(book.CheckNames(s.Plan), book.CheckLengths(s.Plan), book.CheckWindows(s.Plan.InForce().Retention))
+	}
+	if err != nil {
+		return nil, badRequest(err)
+	}
+	return book, nil
 }
 
 // rulingDistrict returns the district whose rules a request replaces, or none for the network's. The rules must name no subregion outside it.
