@@ -3,12 +3,11 @@
 import { follow, go, params } from './address.js';
 import { byId, fill, focusOn, html, patch, reveal } from './dom.js';
 import { download, stamp } from './download.js';
-import { openEvidence } from './evidence.js';
 import { showFollowed, trackOf } from './follow.js';
 import { field } from './form.js';
-import { badge, bandText, count, dated, fromTo, highestOf, labels, measure, number, places, spanText } from './format.js';
+import { badge, bandText, count, dated, highestOf, labels, measure, number, places, spanText } from './format.js';
+import { gapTable, place } from './gaps.js';
 import { age, now, status } from './link.js';
-import { followButton } from './navigate.js';
 import { actionButton } from './operator.js';
 import { drawPlot } from './plot.js';
 import { fixedQuery, rangeText, setShown } from './shown.js';
@@ -17,7 +16,7 @@ import { pagedTable } from './table.js';
 import { stepFor, trendIn } from './trend.js';
 import { mayActOn } from './view.js';
 
-/** @import {Column, Occasion} from './table.js' */
+/** @import {Occasion} from './table.js' */
 /** @import {Answer, Gap, Label, Part, Pending, Reading} from './types.js' */
 
 /** @param {Answer} answer */
@@ -77,14 +76,6 @@ let unit = '';
 /** @param {string} time */
 const exact = (time) => time.slice(0, -1).replace('T', ' ');
 
-/** @type {Record<string, Column<Gap | Pending | Reading>>} */
-const place = {
-  Subregion: { text: (e) => String(e.subregion), order: (e) => e.subregion },
-  // A missing reading has no position. Its km is only where its sensor was last located, which may be far away.
-  km: { text: (e) => (e.km === undefined ? 'unknown' : 'cause' in e || 'band' in e ? `unknown; last at ${e.km.toFixed(3)}` : e.km.toFixed(3)), order: (e) => e.km ?? -1 },
-  Sensor: { text: (e) => String(e.sensor), order: (e) => e.sensor, cell: (e) => followButton(e.sensor) },
-};
-
 /** @type {ReturnType<typeof pagedTable<Part>>} */
 const parts = pagedTable('parts', 'Subregions that are not complete', 5, {
   Subregion: { text: (p) => String(p.subregion), order: (p) => p.subregion },
@@ -93,15 +84,7 @@ const parts = pagedTable('parts', 'Subregions that are not complete', 5, {
   Delivered: { text: (p) => `${number(p.delivered)} of ${number(p.expected)}`, order: (p) => p.delivered },
 });
 
-/** @type {ReturnType<typeof pagedTable<Gap>>} */
-const gaps = pagedTable('gaps', 'Gaps', 8, {
-  'Time (UTC)': { text: (g) => (g.from === g.to ? dated(g.from) : fromTo(g.from, g.to)), order: (g) => g.from },
-  ...place,
-  Measured: { text: (g) => (g.value !== undefined ? measure(g.value, unit) : g.band ? bandText(g.band, unit) : 'unknown'), order: (g) => g.value ?? g.band?.[0] ?? -Infinity },
-  Cause: { text: (g) => [g.cause, g.value !== undefined && 'recovered', g.out_of_range ? 'out of range' : g.value !== undefined && !g.recovered && 'outside the km'].filter(Boolean).join(', ') },
-  Why: { text: (g) => g.reason },
-  '': { text: () => '', cell: (g) => html('button', { class: 'evidence', onclick: () => openEvidence(g, unit) }, 'Evidence') },
-});
+const gaps = gapTable('gaps', 'Gaps', () => unit);
 
 /** @type {ReturnType<typeof pagedTable<Pending>>} */
 const pending = pagedTable('pending', 'On the way', 5, {

@@ -9,6 +9,13 @@ function difference(label, shown) {
   return ` It is ${label} too. It was asked for again, so it has any readings that have arrived since.`;
 }
 
+/** @param {Blob} contents @param {string} name */
+export function saveAs(contents, name) {
+  const href = URL.createObjectURL(contents);
+  html('a', { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60000);
+}
+
 /**
  * Saves what the server sends as a file. Each file that is on its way has a line that tells how it is going.
  * @param {string} path @param {string} name @param {HTMLElement} progress @param {string} [shown] the label of the same answer on the page
@@ -20,9 +27,7 @@ export async function download(path, name, progress, shown) {
   fill(progress, busy, line);
   try {
     const { body, label } = await request(path, 300000, {}, (bytes) => (line.textContent = `Fetching ${name}… ${(bytes / 1e6).toFixed(1)} MB`));
-    const href = URL.createObjectURL(body);
-    html('a', { href, download: name }).click();
-    setTimeout(() => URL.revokeObjectURL(href), 60000);
+    saveAs(body, name);
     line.textContent = `Saved ${name}.${difference(label, shown)}`;
     line.classList.toggle('error', !!shown && label !== shown);
   } catch (error) {

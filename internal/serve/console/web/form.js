@@ -3,7 +3,7 @@
 import { byId } from './dom.js';
 import { dated } from './format.js';
 import { now } from './link.js';
-import { windowOf } from './times.js';
+import { lengthOf, windowOf } from './times.js';
 
 export const form = byId('query', HTMLFormElement);
 
@@ -50,7 +50,7 @@ export function readForm() {
   const ranges = (name) => text(name).split(',').map((item) => (/^\s*\p{L}/u.test(item) ? item : item.replace(/(\d) *(?:–|to) *(?=\d)/g, '$1-'))).join();
   const window = field('window').value === 'between'
     ? windowOf(text('from'), text('to'), now())
-    : { last: text('last').replaceAll(' ', '').replace(/min$/, 'm').replace(/days?$/, 'd') };
+    : { last: lengthOf(text('last')) };
   return Object.assign({
     kind: text('kind'), [text('lowerName')]: text('lower'), [text('upperName')]: text('upper'),
     subregions: ranges('subregions'), km: ranges('km'), sensors: ranges('sensors'),

@@ -8,6 +8,7 @@ import { connect, showSignedOut } from './link.js';
 import { watchLog } from './log.js';
 import { startQueries } from './query.js';
 import { watchMaintenance, watchSilent } from './sensors.js';
+import { startStorm } from './storm.js';
 import { watchSubregion } from './subregion.js';
 import { watchTiles } from './tiles.js';
 import { startView } from './view.js';
@@ -52,7 +53,7 @@ if (/[^!-~]/.test(token())) {
   await startView();
   byId('sign-in').hidden = true;
   byId('console').hidden = false;
-  for (const start of [watchLevee, watchTiles, watchAtlas, watchWorst, watchSubregion, startQueries, watchAlarms, watchSilent, watchMaintenance, watchLog]) start();
+  for (const start of [watchLevee, watchTiles, watchAtlas, watchWorst, watchSubregion, startQueries, startStorm, watchAlarms, watchSilent, watchMaintenance, watchLog]) start();
 } else {
   askForToken('');
 }

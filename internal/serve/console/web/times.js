@@ -38,3 +38,6 @@ export function windowOf(start, end, now) {
   }
   return { from, to };
 }
+
+/** Makes the API's duration of a typed one, such as "10 min". @param {string} text */
+export const lengthOf = (text) => text.replaceAll(' ', '').replace(/min$/, 'm').replace(/days?$/, 'd');

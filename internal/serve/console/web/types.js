@@ -35,9 +35,9 @@
  */
 /** @typedef {{sensor: number, subregion: number, time: string, band: Band, km?: number}} Pending */
 /** @typedef {{sensor: number, subregion: number, time: string, value: number, km?: number}} Reading */
-/** @typedef {{kind: string, unit: string, km?: string, sensors?: string}} Question */
+/** @typedef {{kind: string, unit: string, above?: number, km?: string, sensors?: string}} Question */
 /** @typedef {{direction: 'rising' | 'falling' | 'steady' | 'unclear', per_minute: number, margin: number, from: string, to: string}} Rate */
-/** @typedef {{from: string, to: string, label: Label, reason?: string, count: number, lowest: number | null, mean: number | null, highest: number | null, rate?: Rate}} Step */
+/** @typedef {{from: string, to: string, label: Label, reason?: string, count: number, over: number, missing: number, lowest: number | null, mean: number | null, highest: number | null, rate?: Rate}} Step */
 /** @typedef {{reporting: number, over: number, silent: number, retired: number, revoked: number, unlocated?: number}} Census */
 /** @typedef {{sensor: number, subregion: number, time: string | null, value: number | null, band?: Band, km?: number}} LastReading */
 /**
@@ -48,7 +48,25 @@
  * @typedef {{label: Label, query: Question, limits: Limits, census: Census, subregions: (Part & {census: Census})[],
  *   places: Place[], silent: LastReading[], sensors: LastReading[]}} Latest
  */
-/** @typedef {{label: Label, from: string, to: string, query: Question, subregions: {subregion: number, started?: string, steps: Step[], rate?: Rate}[]}} Series */
+/**
+ * @typedef {{label: Label, watermark: string, from: string, to: string, zone?: string, query: Question,
+ *   subregions: {subregion: number, label: Label, retired: number, started?: string, steps: Step[], rate?: Rate}[]}} Series
+ */
+/** @typedef {{label: Label, watermark: string, from: string, to: string, subregions: Part[]}} Review */
+/**
+ * @typedef {Part & {stretches?: string[], protects?: string[], peak: {time: string, value: number, km: number} | null, over: {seconds: number, km: KM} | null,
+ *   rise: {amount: number, from: string, to: string, km: KM} | null, hidden: {above?: number, at_most: number | null, gaps: Gap[]} | null}} PeakPlace
+ */
+/** @typedef {Review & {query: Question, places: PeakPlace[], hiding: number[]}} Peaks */
+/**
+ * @typedef {{name?: string, level?: string, kind?: string, above?: number, below?: number, rise?: number, share?: number, count?: number,
+ *   over?: string, within?: number, subregions?: string}} Rule
+ */
+/**
+ * @typedef {{subregions: number[], stretches?: string[], label: Label, opened: string, closed: string | null, level: string, rules: string[], peak: Peak,
+ *   spells: {subregion: number, peak: Peak}[]}} TriedAlarm
+ */
+/** @typedef {Review & {alarms: TriedAlarm[], unwatched: number[], gaps: (Gap & {kind: string})[]}} Trial */
 /** @typedef {{kind: string, value: number, low?: boolean, by_band?: boolean, sensor: number, subregion: number, time: string, km?: number}} Peak */
 /**
  * @typedef {{label: Label, watermark: string, from: string, to: string, started: string, query: Question, totals: {silent: number}, subregions: Part[],

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"example.com/levee/api"
+)
+
+// choose picks an option by its text, as a user would.
+func (p page) choose(selector, option string) {
+	p.Helper()
+	p.require(fmt.Sprintf(`(e => { e.selectedIndex = [...e.options].findIndex(o => o.text === %q);
+		for (const type of ['input', 'change']) e.dispatchEvent(new Event(type, {bubbles: true}));
+		return e.selectedIndex >= 0 })(document.querySelector(%q))`, option, selector))
+}
+
+func TestConsoleAndCommandsLookBackOnAStorm(t *testing.T) {
+	path := findBrowser(t)
+	t.Parallel()
+	_, r := up(t, t.TempDir(), "testdata/storm.yaml")
+	eventually(t, "the past has been read, and the spike and the silence are in it", func() bool {
+		peaks, err := r.with(0, r.info().Token).Peaks(t.Context(), api.PeaksQuery{Query: api.Query{Kind: "pressure", Last: api.Day}})
+		return err == nil && peaks.Label == api.GapsExplained && peaks.Places[0].Peak.Value == 172 && peaks.Subregions[3].Silent > 20
+	})
+	p := openPage(t, path)
+	p.do(chromedp.Navigate(r.info().Control[0] + "/#token=" + r.info().ViewerToken))
+	p.see("#storm-place", "THE WHOLE LEVEE")
+	peaksAreRankedWithWhatTheyHide(p)
+	stepsFollowTheCalendar(p)
+	rules := rulesAreTried(p)
+
+	// The commands give the same, and take the file that the page has saved.
+	file := filepath.Join(t.TempDir(), "rules.yaml")
+	r.writeFile(file, []byte(rules))
+	for command, phrases := range map[string][]string{
+		"peaks --top 1":                     {"1 of 4 subregions by peak", "1 (Toe drain)  172.0", "unlisted   gaps in subregion"},
+		"peaks --by rise --csv":             {"rank,subregion,", ",172,", ",gaps-explained,"},
+		"rules try " + file + " --full":     {"1 rule: 1 danger alarm, 1 of them for action", "in force   ", "172.0 kPa", "Each rule stood", "could have met a rule too"},
+		"series --step 1d --zone +05:45":    {"in steps of 1d in +05:45", "+05:45  "},
+		"series --step 1mo --format arrow ": {"over_by_band"},
+	} {
+		text := levee(t, 3, append(strings.Fields(command), "--dir", r.dir)...)
+		for _, phrase := range phrases {
+			if !strings.Contains(text, phrase) {
+				t.Errorf("levee %s lacks %q:\n%s", command, phrase, text)
+			}
+		}
+	}
+}
+
+func peaksAreRankedWithWhatTheyHide(p page) {
+	p.click("#storm-ask")
+	p.see("#storm-reply .verdict", "gaps-explained", "4 subregions")
+	p.see("#peaks tbody tr:first-child", "1 Toe drain", "172.0 kPa")
+	p.see("#peaks", "silent slots")
+	p.see("#peak-gaps", "undetermined")
+	if text := p.download("#save-peaks", "levee-peaks-*.csv"); !strings.Contains(text, "\n1,1,Toe drain,") {
+		p.Errorf("the export is\n%s", text)
+	}
+	p.click("#peaks tbody button")
+	p.see("#verdict", "in subregion 1")
+	p.see("#plot", "172")
+
+	p.enter("#storm [name=above]", "high")
+	if stale := p.text("#storm-reply"); stale != "" {
+		p.Errorf("an old reply stands under a changed form: %s", stale)
+	}
+	p.click("#storm-ask")
+	p.see("#storm-error", "Limit high: use a number")
+	p.enter("#storm [name=above]", "55")
+	p.choose("#storm [name=by]", "time over the limit")
+	p.click("#storm-ask")
+	p.see("#storm-reply .verdict", "above 55 kPa")
+	p.see(`#peaks td[data-column="Time over"]`, " min ")
+}
+
+func stepsFollowTheCalendar(p page) {
+	p.choose("#storm-question", "Day by day")
+	p.choose("#storm [name=step]", "hour")
+	p.enter("#storm [name=zone]", "Asia/Kathmandu\r")
+	p.see("#storm-reply .verdict", "times in Asia/Kathmandu")
+	p.require(`/:00$/.test(document.querySelector('#steps tr:nth-child(2) td[data-column=From]').innerText)`)
+	if text := p.download("#save-series-csv", "levee-series-*.csv"); !strings.Contains(text, ":15:00.000Z,") || !strings.Contains(text, ",local_from\n") {
+		p.Errorf("the export is\n%s", text)
+	}
+	p.enter("#storm [name=zone]", markup+"\r")
+	p.see("#storm-error", markup, "Europe/Amsterdam")
+}
+
+// rulesAreTried returns the file that the page saves.
+func rulesAreTried(p page) string {
+	p.choose("#storm-question", "Try other rules")
+	p.require(`document.querySelectorAll('#rule-editor tbody tr').length === 5`)
+	p.click("#storm-ask")
+	p.see("#tried", "widespread high pressure")
+	for range 5 {
+		p.click("#rule-editor tbody button")
+	}
+	p.click("#add-rule")
+	p.click("#storm-ask")
+	p.see("#storm-error", "rule 1 needs a number as its Value")
+	p.enter("#rule-editor [name=name]", markup)
+	p.enter("#rule-editor [name=limit]", "150")
+	p.choose("#rule-editor [name=level]", "action")
+	p.enter("#rule-editor [name=over]", "3h\r")
+	p.see("#storm-error", "use 1s to 1h")
+	p.enter("#rule-editor [name=over]", "1m\r")
+	p.see("#storm-reply .verdict", "would have raised 1 alarm, 1 of them for action")
+	p.see("#tried", "Toe drain", "172.0 kPa", markup)
+	p.see("#trial-gaps", "undetermined")
+	p.do(chromedp.EmulateViewport(390, 800))
+	p.require("document.documentElement.scrollWidth <= 390")
+	return p.download("#save-rules", "rules.yaml")
+}
