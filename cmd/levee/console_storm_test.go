@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -33,6 +34,7 @@ func TestConsoleAndCommandsLookBackOnAStorm(t *testing.T) {
 	peaksAreRankedWithWhatTheyHide(p)
 	stepsFollowTheCalendar(p)
 	rules := rulesAreTried(p)
+	theRiverIsDrawnUnderThePressures(p, r)
 
 	// The commands give the same, and take the file that the page has saved.
 	file := filepath.Join(t.TempDir(), "rules.yaml")
@@ -116,4 +118,40 @@ func rulesAreTried(p page) string {
 	p.do(chromedp.EmulateViewport(390, 800))
 	p.require("document.documentElement.scrollWidth <= 390")
 	return p.download("#save-rules", "rules.yaml")
+}
+
+func theRiverIsDrawnUnderThePressures(p page, r running) {
+	p.require("document.querySelector('#instruments-card').hidden")
+	operator, start := r.with(0, r.info().Token), time.Now().Add(-2*time.Hour).Truncate(time.Minute)
+	declared := func(name, quantity, unit string, km float64) api.Instrument {
+		return api.Instrument{Name: name, Quantity: quantity, Unit: unit, KM: &km, Interval: api.Duration(time.Minute), Delay: new(api.Duration(30 * time.Minute)), From: api.Time(start.UnixMilli())}
+	}
+	instruments := []api.Instrument{declared("far", "level", "m", 0.39), declared("sluice", "level", "m", 0.21), declared("well", "head", markup[:12], 0.15)}
+	instruments[1].Above = new(2.45)
+	readings := "instrument,time,value\n"
+	for minute := range 121 {
+		if minute < 70 || minute > 79 {
+			readings += fmt.Sprintf("sluice,%d,%.3f\n", start.Add(time.Duration(minute)*time.Minute).Unix(), 2.38+float64(minute)/1000)
+		}
+	}
+	if _, err := operator.ApplyInstruments(p.Context(), api.InstrumentsChange{Instruments: instruments}); err != nil {
+		p.Fatal(err)
+	}
+	if _, err := operator.Post(p.Context(), []byte(readings)); err != nil {
+		p.Fatal(err)
+	}
+	p.see("#instruments tbody tr:first-child", "sluice", "2.5 m", "past limit")
+	p.see("#instruments", "far", "none", "silent")
+	p.click("#instruments tbody button")
+	p.see("#instrument", "sluice: level at km 0.21", "gaps-explained", "10 of", "limit 2.45 m", "No witness")
+	p.require("document.querySelectorAll('#instrument .step.gaps-explained').length === 10")
+
+	// The answer is still that of the worst peak, in subregion 1.
+	p.see("#trend", "in subregion 1")
+	p.see("#gauge", "sluice: level", "Last reading: 2.", "limit 2.45 m")
+	p.require("document.documentElement.scrollWidth <= 390")
+	p.do(chromedp.Navigate(r.info().Control[0] + "/?kind=moisture&last=10m&map=3"))
+	p.see("#local-gauge", "far: level", "No reading")
+	p.see("#trend", "moisture")
+	p.require("document.querySelector('#gauge').childElementCount === 0")
 }

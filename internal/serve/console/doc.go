@@ -11,6 +11,9 @@
 // opens a subregion and follow=8101 follows a sensor. A live answer turns unavailable after 2 s without a label, or
 // a little longer in a tab that polls. After a break, a notice says which readings may have gone unseen.
 //
+// storm.js has the questions about the past, which are asked only on demand and are not in the address.
+// instruments.js keeps the view's list of instruments, from which each trend takes its river gauge.
+//
 // If its control process is dead, cut off or has a wrong clock, the page moves within about 2 s to another that the
 // browser can reach and trusts, even one added since it loaded. If all are unfit it uses the least unfit, a banner
 // says why, and lists that may be short or old say so. With none left, the signals turn to "Unknown". The browser

@@ -105,7 +105,7 @@ const newestFirst = (a, b) => (a < b ? 1 : a > b ? -1 : 0);
 /** The least trusted first, and of those the one that lacks most. @type {(a: Part, b: Part) => number} */
 const worstFirst = descending((p) => [-labels.indexOf(p.label), p.expected - p.delivered]);
 
-const showTrend = trendIn(byId('trend'));
+const showTrend = trendIn(byId('trend'), byId('gauge'));
 
 /**
  * The subregion whose readings together go furthest beyond the alarm limits. Which has the highest one is chance.
@@ -166,7 +166,7 @@ fill(byId('findings'), rows.element, pending.element);
  * and a page that is scrolled to its foot stays where it is. @param {boolean} keep
  */
 function keepHeights(keep) {
-  const blocks = ['verdict', 'figure', 'trend', 'doubts', 'findings'].map((id) => byId(id));
+  const blocks = ['verdict', 'figure', 'trend', 'gauge', 'doubts', 'findings'].map((id) => byId(id));
   const heights = blocks.map((block) => (keep ? `${block.getBoundingClientRect().height}px` : ''));
   blocks.forEach((block, i) => (block.style.minHeight = heights[i]));
 }

@@ -11,6 +11,12 @@ const timeSteps = [1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 10800, 21600,
 const ticks = (low, high, step) =>
   Array.from({ length: Math.floor(high / step) - Math.ceil(low / step) + 1 }, (_, i) => (Math.ceil(low / step) + i) * step);
 
+/** The least of 1, 2, 5, 10, 20 and so on, or of their tenths, that is no less than a number. @param {number} x */
+function roundUp(x) {
+  const power = 10 ** Math.floor(Math.log10(x));
+  return power * ([1, 2, 5].find((n) => n * power >= x) ?? 10);
+}
+
 /** @param {number} time @param {number} step */
 function tickText(time, step) {
   if (step < 10800000) return clock(time).slice(0, step < 60000 ? 8 : 5);
@@ -19,15 +25,16 @@ function tickText(time, step) {
 
 /**
  * Axes in round numbers that hold every value and limit, with a lane under them for what has no value.
- * @param {{width: number, height: number, from: string, to: string, values: number[], limits: Limits, unit: string}} figure
+ * No two ticks are nearer than finest, which is a power of ten.
+ * @param {{width: number, height: number, from: string, to: string, values: number[], limits: Limits, unit: string, finest?: number}} figure
  */
-export function axes({ width, height, values, limits, unit, ...window }) {
+export function axes({ width, height, values, limits, unit, finest = 1, ...window }) {
   const [left, right, top, bottom] = [44, width - 8, 20, height - 42];
   const [from, to] = [Date.parse(window.from), Date.parse(window.to)];
   const lines = [limits.low, limits.high].filter((limit) => limit !== null);
   const all = values.concat(lines);
   const [least, most] = all.length ? [all.reduce((a, b) => Math.min(a, b)), all.reduce((a, b) => Math.max(a, b))] : [0, 100];
-  const step = [1, 2, 5, 10, 20, 50, 100, 200, 500].find((s) => most - least <= (s * height) / 42) ?? 1000;
+  const step = roundUp(Math.max(finest, ((most - least) * 42) / height));
   const [low, high] = [least - step / 2, most + step / 2]; // room for a limit's name, and for a band with an open end
   const timeStep = timeSteps.find((s) => (to - from) / s <= width / 90) ?? (to - from) / 5;
   /** @param {string | number} time */
@@ -38,7 +45,7 @@ export function axes({ width, height, values, limits, unit, ...window }) {
     svg('text', { x: left - 6, y: top - 9, 'text-anchor': 'end' }, unit),
     ticks(low, high, step).map((v) => [
       svg('path', { class: 'grid', d: `M${left} ${y(v)}H${right}` }),
-      svg('text', { x: left - 6, y: y(v) + 4, 'text-anchor': 'end' }, v),
+      svg('text', { x: left - 6, y: y(v) + 4, 'text-anchor': 'end' }, Number(v.toPrecision(12))),
     ]),
     ticks(from, to, timeStep).map((t) => [
       svg('path', { class: 'grid', d: `M${x(t)} ${top}V${bottom}` }),

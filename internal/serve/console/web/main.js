@@ -3,6 +3,7 @@ import { watchAlarms } from './alarms.js';
 import { setToken, token } from './api.js';
 import { watchAtlas } from './atlas.js';
 import { byId, update } from './dom.js';
+import { watchInstruments } from './instruments.js';
 import { watchLevee } from './levee.js';
 import { connect, showSignedOut } from './link.js';
 import { watchLog } from './log.js';
@@ -53,7 +54,7 @@ if (/[^!-~]/.test(token())) {
   await startView();
   byId('sign-in').hidden = true;
   byId('console').hidden = false;
-  for (const start of [watchLevee, watchTiles, watchAtlas, watchWorst, watchSubregion, startQueries, startStorm, watchAlarms, watchSilent, watchMaintenance, watchLog]) start();
+  for (const start of [watchLevee, watchTiles, watchAtlas, watchWorst, watchSubregion, startQueries, startStorm, watchAlarms, watchInstruments, watchSilent, watchMaintenance, watchLog]) start();
 } else {
   askForToken('');
 }

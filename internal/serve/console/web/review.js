@@ -63,6 +63,7 @@ export const kindChoice = () => choice('kind', [['pressure', 'pressure'], ['mois
 /** A length of time to the minute, or to the second if it is short. @param {number} ms */
 export function lengthText(ms) {
   const minutes = Math.round(ms / 60000);
+  if (ms < 59500) return `${Math.round(ms / 1000)} s`;
   if (ms < 600000) return `${Math.floor(Math.round(ms / 1000) / 60)} min ${Math.round(ms / 1000) % 60} s`;
   return minutes < 60 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
 }

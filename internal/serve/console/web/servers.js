@@ -44,7 +44,7 @@ async function probe(address) {
 }
 
 /** The paths that are about all subregions unless they name some. */
-const spanning = /^v1\/(readings|overview|series|latest|status|alarms|actions|sensors|maintenance)(\/stream)?\?/;
+const spanning = /^v1\/(readings|overview|series|peaks|rules\/trial|instruments|latest|status|alarms|actions|sensors|maintenance)(\/stream)?\?/;
 
 /** Returns the first and last subregion that a request is about, or nothing if any server will do. @param {string} path */
 function extentOf(path) {

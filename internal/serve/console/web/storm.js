@@ -31,6 +31,7 @@ function drop(why = '') {
   request = new AbortController();
   form.ariaBusy = 'false';
   byId('storm-error').textContent = why;
+  fill(byId('storm-progress'));
   fill(byId('storm-reply'));
 }
 

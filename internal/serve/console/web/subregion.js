@@ -18,7 +18,9 @@ const reach = 2;
 
 const [heading, facts, map, trend, idle] = [html('div', { class: 'line' }), html('div'), html('div', { id: 'map' }), html('div', { id: 'local-trend' }), html('div')];
 
-const showTrend = trendIn(trend);
+const gauge = html('div', { id: 'local-gauge' });
+
+const showTrend = trendIn(trend, gauge);
 
 /** @type {string | null} */
 let opened = null;
@@ -86,12 +88,13 @@ function showInstead(text) {
   fill(facts, html('p', { class: 'quiet' }, text));
   fill(map);
   fill(trend);
+  fill(gauge);
   update(idle, null, () => null);
 }
 
 export function watchSubregion() {
   const panel = byId('subregion');
-  fill(panel, heading, facts, map, idle, trend);
+  fill(panel, heading, facts, map, idle, trend, gauge);
   panel.addEventListener('keydown', (event) => event.key === 'Escape' && close());
   addEventListener('show-map', () => {
     if (!panel.contains(document.activeElement)) opener = document.activeElement;

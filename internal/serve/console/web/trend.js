@@ -1,14 +1,15 @@
 // @ts-check
 // How all of one subregion's readings have gone, step by step, each step with its label.
 import { get, renewing } from './api.js';
-import { axes, keySymbol } from './axes.js';
+import { keySymbol } from './axes.js';
 import { html, patch, svg } from './dom.js';
-import { clock, dated, rateText } from './format.js';
+import { dated, rateText } from './format.js';
+import { gaugeIn } from './gauge.js';
+import { gaugeNear } from './instruments.js';
 import { status } from './link.js';
+import { stepFigure } from './steps.js';
 
 /** @import {Series} from './types.js' */
-
-const height = 170;
 
 /** How the window ends. The rate names its own times, since the window need not reach to now. @param {Series} series */
 function riseText({ subregions: [{ rate, steps }], query }) {
@@ -21,19 +22,11 @@ function riseText({ subregions: [{ rate, steps }], query }) {
 /** @param {HTMLElement} element @param {Series} series */
 function draw(element, series) {
   const [{ subregion, started, steps }, { unit, kind, km }] = [series.subregions[0], series.query];
-  const width = Math.max(300, element.clientWidth);
-  const values = steps.flatMap((s) => (s.lowest === null || s.highest === null ? [] : [s.lowest, s.highest]));
-  const { x, y, lane, grid, limitLines } = axes({ width, height, unit, values, from: series.from, to: series.to, limits: status.limits[kind] });
-  // A step without readings is left blank: no line is carried across it.
-  const spread = steps.map((s) => (s.lowest === null || s.highest === null ? '' : `M${x(s.from)} ${y(s.lowest)}V${y(s.highest)}H${x(s.to)}V${y(s.lowest)}z`));
-  const mean = steps.map((s, i) => (s.mean === null ? '' : `${(steps[i - 1]?.mean ?? null) === null ? 'M' : 'L'}${x(s.from)} ${y(s.mean)}H${x(s.to)}`));
+  const frame = { width: element.clientWidth, height: 170, unit, from: series.from, to: series.to, limits: status.limits[kind] };
   patch(element,
     html('h3', {}, `Trend of all ${kind} readings in subregion ${subregion}${km ? `, at km ${km}` : ''}`),
     html('p', { class: 'rate' }, riseText(series)),
-    svg('svg', { width, height, role: 'img', 'aria-label': `The lowest, mean and highest ${kind} in subregion ${subregion}` },
-      grid, svg('path', { class: 'spread', d: spread.join('') }), svg('path', { class: 'mean', d: mean.join('') }), limitLines,
-      steps.map((s) => svg('rect', { class: `step ${s.label}`, x: x(s.from), y: lane - 4, width: x(s.to) - x(s.from), height: 8 },
-        svg('title', {}, `${clock(s.from)} to ${clock(s.to)}: ${s.label}${s.reason ? `, ${s.reason}` : ''}`)))),
+    stepFigure(`The lowest, mean and highest ${kind} in subregion ${subregion}`, steps, frame),
     html('div', { class: 'key' },
       html('span', {}, keySymbol(svg('path', { class: 'mean', d: 'M0 7H14' })), 'mean'),
       html('span', {}, keySymbol(svg('path', { class: 'spread', d: 'M0 1H14V13H0z' })), 'lowest to highest'),
@@ -46,6 +39,23 @@ export function stepFor(from, to) {
   return `${Math.max(1, Math.ceil(seconds / 60 / status.period_seconds)) * status.period_seconds}s`;
 }
 
-/** Returns a function that fetches a trend and draws it in an element. @param {HTMLElement} element */
-export const trendIn = (element) => renewing((params) => get('v1/series', params, 30000), (series, failure) =>
-  (series ? draw(element, series) : patch(element, failure !== '' && html('p', { class: 'quiet' }, `No trend: ${failure}`))));
+/**
+ * Returns a function that fetches a trend and draws it in an element. Under a trend of pressure goes the nearest river gauge, in the same window.
+ * @param {HTMLElement} element @param {HTMLElement} beneath
+ */
+export function trendIn(element, beneath) {
+  const showGauge = gaugeIn(beneath);
+  /** @type {Series | null} */
+  let shown = null;
+  const drawGauge = () => {
+    const instrument = shown?.query.kind === 'pressure' ? gaugeNear(shown.subregions[0].subregion, shown) : undefined;
+    showGauge(instrument && shown ? { instrument, window: shown } : undefined);
+  };
+  addEventListener('instruments', drawGauge);
+  return renewing((params) => get('v1/series', params, 30000), (series, failure) => {
+    shown = series;
+    if (series) draw(element, series);
+    else patch(element, failure !== '' && html('p', { class: 'quiet' }, `No trend: ${failure}`));
+    drawGauge();
+  });
+}

@@ -98,5 +98,13 @@
  */
 /** @typedef {{sensor: number, x: number, y: number, via?: number, storage?: number, transmit_share: number}} Station */
 /** @typedef {{sensors: Station[]}} RadioMap */
+/**
+ * @typedef {{name: string, quantity: string, unit: string, km: number, subregion: number, interval: string, from: string, until?: string,
+ *   above?: number, below?: number, state: string, latest?: {time: string, value: number}}} Instrument
+ */
+/**
+ * @typedef {Omit<Instrument, 'state'> & {label: Label, reason?: string,
+ *   steps?: {from: string, to: string, label: Label, count: number, min: number | null, mean: number | null, max: number | null}[]}} InstrumentPart
+ */
 
 export {};
