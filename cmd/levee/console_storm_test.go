@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,6 +36,7 @@ func TestConsoleAndCommandsLookBackOnAStorm(t *testing.T) {
 	peaksAreRankedWithWhatTheyHide(p)
 	stepsFollowTheCalendar(p)
 	rules := rulesAreTried(p)
+	theGaugeReadsTheScenariosRiver(t, r)
 	theRiverIsDrawnUnderThePressures(p, r)
 
 	// The commands give the same, and take the file that the page has saved.
@@ -120,8 +123,22 @@ func rulesAreTried(p page) string {
 	return p.download("#save-rules", "rules.yaml")
 }
 
+func theGaugeReadsTheScenariosRiver(t *testing.T, r running) {
+	eventually(t, "the gauge has every level of the past, and the crest", func() bool {
+		a, err := r.with(0, r.info().ViewerToken).InstrumentReadings(t.Context(), api.InstrumentQuery{Names: []string{"river"}, Window: api.Window{Last: api.Day}})
+		if err != nil || a.Label != api.Complete || len(a.Instruments[0].Readings) < 70 {
+			return false
+		}
+		readings := a.Instruments[0].Readings
+		crest := slices.MaxFunc(readings, func(a, b api.InstrumentReading) int { return cmp.Compare(a.Value, b.Value) })
+		return crest.Value >= 5.7 && crest.Value <= 6 && (crest.Time.UTC().Sub(readings[0].Time.UTC())-30*time.Minute).Abs() <= time.Minute
+	})
+}
+
 func theRiverIsDrawnUnderThePressures(p page, r running) {
-	p.require("document.querySelector('#instruments-card').hidden")
+	p.see("#instruments", "river", "0 m", "reporting")
+	p.click("#instruments tbody button")
+	p.see("#instrument", "river: level at km 0.05", "complete")
 	operator, start := r.with(0, r.info().Token), time.Now().Add(-2*time.Hour).Truncate(time.Minute)
 	declared := func(name, quantity, unit string, km float64) api.Instrument {
 		return api.Instrument{Name: name, Quantity: quantity, Unit: unit, KM: &km, Interval: api.Duration(time.Minute), Delay: new(api.Duration(30 * time.Minute)), From: api.Time(start.UnixMilli())}

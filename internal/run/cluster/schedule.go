@@ -58,6 +58,19 @@ func (c *Cluster) doer(f scenario.Fault) func(scenario.Fault) error {
 
 // operate does the operator's part in retiring, enrolling or revoking sensors.
 func (c *Cluster) operate(f scenario.Fault) error {
+	return c.asOperator(func(ctx context.Context, control *client.Client) error {
+		for _, id := range f.Victims(c.Directory().Plan) {
+			if _, err := control.ActOnSensor(ctx, int(id), string(f.What), api.Note{By: "scenario", Comment: "as scheduled"}); err != nil {
+				return err
+			}
+		}
+		c.notify("%s", f)
+		return nil
+	})
+}
+
+// asOperator does something through the API, with the operator's token as it is now.
+func (c *Cluster) asOperator(do func(context.Context, *client.Client) error) error {
 	info := c.Info()
 	control, err := client.New(client.Config{Servers: info.Control, Token: info.Token, CA: info.CA, Generations: info.Generations, NoProxy: true})
 	if err != nil {
@@ -66,11 +79,5 @@ func (c *Cluster) operate(f scenario.Fault) error {
 	defer control.Close()
 	ctx, cancel := context.WithTimeout(c.ctx, faultTimeout)
 	defer cancel()
-	for _, id := range f.Victims(c.Directory().Plan) {
-		if _, err := control.ActOnSensor(ctx, int(id), string(f.What), api.Note{By: "scenario", Comment: "as scheduled"}); err != nil {
-			return err
-		}
-	}
-	c.notify("%s", f)
-	return nil
+	return do(ctx, control)
 }

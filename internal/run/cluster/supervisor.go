@@ -214,6 +214,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	c.background.Go(c.keepPublished)
 	c.background.Go(c.watchOutput)
 	c.background.Go(c.watchPast)
+	c.background.Go(c.runGauge)
 	return c.publish()
 }
 

@@ -47,6 +47,8 @@ type River struct {
 	// Offset is the spread between places, and Noise that between readings of one place, in kPa. They take the place of the pressure's own spread.
 	Offset *float64 `yaml:"offset,omitempty"`
 	Noise  *float64 `yaml:"noise,omitempty"`
+	// Gauge, unless it is 0, is the interval of an instrument to which a running cluster posts the level.
+	Gauge time.Duration `yaml:"gauge,omitempty"`
 }
 
 // Stage is the river's Level at a time, in metres above the level at which pressures have their mean. A negative At is in the network's past.
@@ -78,12 +80,14 @@ func (r *River) Stretch(scale func(times ...*time.Duration)) {
 
 func (r *River) check() error {
 	switch {
-	case !r.Flows() && (r.TidePeriod != 0 || r.Lag != nil || r.Response != nil || r.Offset != nil || r.Noise != nil):
+	case !r.Flows() && (r.TidePeriod != 0 || r.Lag != nil || r.Response != nil || r.Offset != nil || r.Noise != nil || r.Gauge != 0):
 		return errors.New("a river needs a tide or a hydrograph")
 	case !(r.Tide >= 0 && r.Tide <= maxLevel):
 		return fmt.Errorf("a tide of %v: use 0 to %v metres", r.Tide, maxLevel)
 	case r.TidePeriod < 0 || r.lag() < 0:
 		return errors.New("a river's tide_period and lag cannot be negative")
+	case r.Gauge != 0 && (r.Gauge < time.Minute || r.Gauge%time.Second != 0):
+		return fmt.Errorf("a gauge every %v: use a minute or more, in whole seconds", r.Gauge)
 	case !(r.response() >= 0 && r.response() <= 1):
 		return fmt.Errorf("response %v: use a share from 0 to 1", r.response())
 	case !(min(r.offset(), r.noise()) >= 0 && max(r.offset(), r.noise()) <= maxSize):

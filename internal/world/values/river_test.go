@@ -103,6 +103,7 @@ func TestABadRiverIsRefusedWithItsCause(t *testing.T) {
 		"response 2":                   {Tide: 1, Response: new(2.0)},
 		"cannot be negative":           {Tide: 1, Lag: new(-time.Second)},
 		"offset and noise":             {Tide: 1, Noise: new(-1.0)},
+		"a minute or more":             {Tide: 1, Gauge: time.Second},
 	} {
 		c := DefaultConfig()
 		c.River = r
