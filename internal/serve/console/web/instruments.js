@@ -1,7 +1,7 @@
 // @ts-check
 // The fixed instruments of the view: a list of them, the readings of one, and the river gauge that is nearest to a place.
 import { byId, fill, html, update } from './dom.js';
-import { coverage } from './format.js';
+import { coverage, doubtOf } from './format.js';
 import { gaugeIn, intervalOf, valueText } from './gauge.js';
 import { age, now, status } from './link.js';
 import { showFailure } from './operator.js';
@@ -78,10 +78,11 @@ export function watchInstruments() {
   fill(byId('instrument-list'), list.element);
   addEventListener('view', () => setKnown([]));
   pollView(10000, async (get) => {
+    if (view.wide) return; // it asks only for short replies, and a network may have 10,000 instruments
     /** @type {{instruments: Instrument[]} & Coverage} */
-    const reply = await get('v1/instruments', view.wide ? { quantity: 'level' } : {});
+    const reply = await get('v1/instruments');
     list.show(reply.instruments.toSorted((a, b) => urgency(a) - urgency(b)), known.length ? 'renewed' : 'new');
-    update(byId('instruments-note'), [view.wide, reply.degraded], () => [coverage(reply), view.wide && html('p', { class: 'quiet' }, 'Only river gauges. Choose a smaller part of the levee for the rest.')]);
+    update(byId('instruments-note'), doubtOf(reply), () => coverage(reply));
     setKnown(reply.instruments);
   }, showFailure('instruments-note'));
 }
