@@ -191,6 +191,7 @@ type InstrumentAnswer struct {
 //
 // It is Complete if every slot up to its watermark has a value, GapsExplained if some have none, and Suspect if one time has two.
 // It is Unavailable if the server may lack a confirmed post, and then has the readings that are known and no gaps.
+// It is so too if a recent window owes nothing yet, and nothing has come for the slot before it or since.
 type InstrumentPart struct {
 	Instrument
 	Label  Label  `json:"label"`

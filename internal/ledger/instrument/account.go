@@ -65,9 +65,10 @@ func (t Table) Account(in *api.Instrument, q Question, doubt string, most int) (
 	s := scheduleOf(in)
 	a := account{InstrumentPart: Unanswered(in, q, doubt), question: q, schedule: s, doubted: doubt != "", previous: -1}
 	a.next, a.lastDue = s.lastBy(q.From)+1, s.lastBy(min(q.To, a.Watermark))
+	a.before = a.next - 1
 	a.beginSteps()
-	// A reading just outside the window can fill a slot that is in it.
-	t.Scan(KeyOf(in), secondOf(q.From)-s.interval, secondOf(q.To)+s.interval, func(r Reading) bool {
+	// A reading just outside the window can fill a slot that is in it, or the one before it.
+	t.Scan(KeyOf(in), secondOf(q.From)-2*s.interval, secondOf(q.To)+s.interval, func(r Reading) bool {
 		a.take(r)
 		return len(a.Readings) <= most
 	})
@@ -102,6 +103,9 @@ type account struct {
 
 	// next is the first slot that has been neither filled nor found missing, and lastDue the last that is owed.
 	next, lastDue int64
+	// before is the last slot before the window, or -1. heard is set if that or a later one has a value by the window's end.
+	before int64
+	heard  bool
 	// reported is set if next has had a report without a value.
 	reported bool
 	// previous is the second of the last value.
@@ -130,6 +134,7 @@ func (a *account) beginSteps() {
 
 func (a *account) take(r Reading) {
 	slot := a.schedule.filledBy(r.Second)
+	a.heard = a.heard || r.Measured() && slot >= a.before && r.Time() <= a.question.To
 	a.passTo(slot)
 	switch {
 	case slot != a.next:
@@ -209,10 +214,19 @@ func labelOf(doubted, conflict bool, missing int) api.Label {
 	return api.Complete
 }
 
+// isIdle reports whether the window reaches into the delay, owes nothing yet, and has no sign that the instrument still reports.
+// It then lacks nothing, but neither would that of an instrument which died long ago.
+func (a *account) isIdle() bool {
+	return a.Due == 0 && !a.heard && a.before >= 0 && a.question.To > watermarkOf(&a.Instrument, a.question.Now)
+}
+
 func (a *account) conclude() {
 	// The watermark goes on over the slots that have been filled before they were due.
 	a.Watermark = max(a.Watermark, min(a.question.To, a.question.Now, a.schedule.timeOf(a.next)-1))
 	a.Due = Slots(&a.Instrument, a.question.From, min(a.question.To, a.Watermark))
+	if !a.doubted && a.isIdle() {
+		a.doubted, a.Reason = true, fmt.Sprintf("no reading is due in this window yet, and none has come for %v or since", a.schedule.timeOf(a.before))
+	}
 	switch a.Label = labelOf(a.doubted, len(a.Conflicts) > 0, a.Missing); a.Label {
 	case api.Suspect:
 		a.Reason = fmt.Sprintf("different values have been posted for one time, first for %v", a.Conflicts[0])

@@ -170,6 +170,35 @@ func TestAnAccountAgreesWithAPlainModel(t *testing.T) {
 	}
 }
 
+func TestASilentInstrumentIsNotCompleteInAWindowThatOwesNothingYet(t *testing.T) {
+	const quarter = 900
+	in := gauge(15*time.Minute, 30*time.Minute)
+	second := func(s int64) api.Time { return api.Time(epoch+s) * 1000 }
+	now := second(10*quarter + 600)
+	for name, tc := range map[string]struct {
+		lastSlot int64
+		from, to api.Time
+		want     api.Label
+	}{
+		"silent, within the delay":           {3, second(9*quarter + 60), now, api.Unavailable},
+		"silent, for just over the delay":    {3, second(8*quarter + 540), now, api.Unavailable},
+		"silent, since its last slot":        {3, second(10*quarter + 60), now, api.Unavailable},
+		"silent, with a slot that is due":    {3, second(7*quarter + 60), now, api.GapsExplained},
+		"silent, between two slots long ago": {3, second(5*quarter + 60), second(5*quarter + 120), api.Complete},
+		"sound, since its last slot":         {10, second(10*quarter + 60), now, api.Complete},
+		"sound, with a slot on its way":      {9, second(9*quarter + 60), now, api.Complete},
+	} {
+		var posted []Reading
+		for slot := range tc.lastSlot + 1 {
+			posted = append(posted, Reading{epoch + slot*quarter - 400, 1})
+		}
+		part, err := tableOf(in, posted).Account(in, Question{From: tc.from, To: tc.to, Now: now}, "", math.MaxInt)
+		if err != nil || part.Label != tc.want {
+			t.Errorf("%s: the part is %s, and should be %s: %+v, %v", name, part.Label, tc.want, part, err)
+		}
+	}
+}
+
 func TestATableInDoubtCallsNothingMissingOrComplete(t *testing.T) {
 	in := gauge(time.Minute, 0)
 	table := tableOf(in, []Reading{{epoch, 1}, {epoch + 120, 3}})
