@@ -125,7 +125,7 @@ func printInstrumentAnswer(out io.Writer, a *api.InstrumentAnswer) error {
 	}
 	for i := range a.Instruments {
 		p := &a.Instruments[i]
-		fmt.Fprintf(out, "\n%s, %s in %s at km %v: %s\n", p.Name, plain(p.Quantity), plain(p.Unit), *p.KM, describePart(p))
+		fmt.Fprintf(out, "\n%s, %s in %s at km %v: %s\n", p.Name, plain(p.Quantity), plain(p.Unit), *p.KM, describePart(p, a.To))
 		t := newTable(out, "TIME", "VALUE")
 		if p.Steps != nil {
 			t = newTable(out, "FROM", "TO", "LABEL", "READINGS", "MISSING", "MIN", "MEAN", "MAX")
@@ -154,9 +154,9 @@ func printInstrumentAnswer(out io.Writer, a *api.InstrumentAnswer) error {
 	return nil
 }
 
-func describePart(p *api.InstrumentPart) string {
+func describePart(p *api.InstrumentPart, to api.Time) string {
 	if p.Label == api.Complete {
-		return fmt.Sprintf("complete up to %v", p.Watermark)
+		return fmt.Sprintf("complete up to %v", min(p.Watermark, to))
 	}
 	return fmt.Sprintf("%s: %s", p.Label, plain(p.Reason))
 }
@@ -202,7 +202,7 @@ func printInstrumentNews(out io.Writer, a *api.InstrumentAnswer, said map[string
 		}
 		if state := fmt.Sprint(p.Label, p.Missing); state != said[p.Name] {
 			said[p.Name] = state
-			fmt.Fprintf(&text, "%s is %s\n", p.Name, describePart(p))
+			fmt.Fprintf(&text, "%s is %s\n", p.Name, describePart(p, a.To))
 		}
 	}
 	_, err := io.WriteString(out, text.String())

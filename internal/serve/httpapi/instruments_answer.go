@@ -227,6 +227,9 @@ func bordersOf(q api.InstrumentQuery, question instrument.Question, chosen []api
 		from, to := question.Reach(&chosen[i])
 		first, last = min(first, from), max(last, to)
 	}
+	// The margin leaves whole the steps in which that begins and ends.
+	margin := api.Time((steps.Step + time.Hour + time.Duration(min(steps.Months, 1200))*31*api.Day).Milliseconds())
+	first, last = max(question.From, first-margin), min(question.To, last+margin)
 	ends, err := query.CalendarEnds(steps, first, last)
 	return append([]api.Time{first}, ends...), err
 }

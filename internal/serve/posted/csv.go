@@ -26,8 +26,10 @@ type layout struct {
 	delimiter rune
 }
 
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
 func (p *Post) readCSV(text []byte) error {
-	reader := csv.NewReader(bytes.NewReader(text))
+	reader := csv.NewReader(strings.NewReader(lineEnds.Replace(string(text))))
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiterOf(text), -1, true
 	reader.TrimLeadingSpace = reader.Comma != '\t'
 	var columns *layout

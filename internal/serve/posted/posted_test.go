@@ -37,6 +37,7 @@ func TestEveryFormOfAPostGivesTheSameReadings(t *testing.T) {
 		"a row for each reading":      long,
 		"with a BOM and CRLF":         "\ufeff" + strings.ReplaceAll(long, "\n", "\r\n") + ",,\r\n",
 		"in Windows-1252":             strings.ReplaceAll(long, "ü", "\xfc"),
+		"with CR alone":               strings.ReplaceAll(long, "\n", "\r"),
 		"in UTF-16":                   utf16,
 		"as a Dutch spreadsheet":      "Time;Name;Unit;Value;Note\n2027-01-15 08:58+01:00;dike/river;m;2,5;\n1799999940;dike/river;;;ice\n1799999940.2; dike/Brücke ;m;-1;",
 		"a column for each":           "time\tdike/river\tdike/Brücke\n1799999880\t2.5\t\n1799999940\tNaN\t-1\n",

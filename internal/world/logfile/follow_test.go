@@ -147,3 +147,25 @@ func TestAColumnIsHeldAgainstItsInstrumentsUnit(t *testing.T) {
 		t.Errorf("a column of words: %v", err)
 	}
 }
+
+func BenchmarkFollow(b *testing.B) {
+	const rows = 100_000
+	text, at := []byte(toa5), time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)
+	for i := range rows {
+		text = fmt.Appendf(text, "%q,%d,%.2f,13.271\r\n", at.Add(time.Duration(i)*time.Minute).Format(time.DateTime), i, 10+float64(i%700)/100)
+	}
+	path := filepath.Join(b.TempDir(), "logger.dat")
+	if err := os.WriteFile(path, text, 0o600); err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		f, err := Follow(path, []Column{stage("-05:00")})
+		for piece := (Piece{More: true}); err == nil && piece.More; {
+			piece, err = f.Next(true)
+		}
+		if err != nil || f.Close() != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.N*rows)/b.Elapsed().Seconds(), "rows/s")
+}
