@@ -184,7 +184,11 @@ func (a *Alarm) lengthsText() string {
 	}
 	var texts []string
 	for _, km := range lengths {
-		texts = append(texts, km.String())
+		if km.From == km.To { // as for one instrument
+			texts = append(texts, fmt.Sprint(km.From))
+		} else {
+			texts = append(texts, km.String())
+		}
 	}
 	return strings.Join(texts, " and ")
 }
