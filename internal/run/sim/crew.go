@@ -123,17 +123,26 @@ type waitingRoom struct {
 	changed   sync.Cond
 }
 
-// A goroutine that waits stays awake for so long. After so many looks it makes way for the checker and the garbage collector.
-const stayAwake, looksInARow = time.Millisecond, 2000
+const (
+	stayAwake = time.Millisecond
+	// A goroutine that waits makes way for the checker and the garbage collector this often.
+	// It then goes on in any thread, and so with a cold cache.
+	makeWayEvery = 200 * time.Microsecond
+	// looksInARow come between two readings of the clock.
+	looksInARow = 1000
+)
 
 // await returns once a condition holds. Whoever makes that so must call wake afterwards.
 func (w *waitingRoom) await(holds func() bool) {
-	for began := time.Now(); time.Since(began) < w.stayAwake; runtime.Gosched() {
-		for range looksInARow {
-			if holds() {
-				return
+	for range w.stayAwake / makeWayEvery {
+		for began := time.Now(); time.Since(began) < makeWayEvery; {
+			for range looksInARow {
+				if holds() {
+					return
+				}
 			}
 		}
+		runtime.Gosched()
 	}
 	w.changed.L.Lock()
 	defer w.changed.L.Unlock()
