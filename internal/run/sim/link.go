@@ -75,9 +75,10 @@ func (p *process) flush() {
 // Send implements message.Sender.
 func (p *process) Send(to message.Addr, m *message.Message) {
 	side := p.sides[to]
-	// Parts may share no message. Those on a backhaul cross as bytes anyway.
-	leavesPart := side != nil && side.end == nil && side.far.process.part != p.part
-	if p.chargeSent(to, m); p.sim.options.Encode || leavesPart {
+	// Nobody changes a message that has been sent, except that a batch remembers who signed it. So two parts may not share one.
+	// On a backhaul, messages cross as bytes anyway.
+	sharesBatch := side != nil && side.end == nil && side.far.process.part != p.part && m.SignedBatches() != nil
+	if p.chargeSent(to, m); p.sim.options.Encode || sharesBatch {
 		m = p.recode(m)
 	}
 	switch {
