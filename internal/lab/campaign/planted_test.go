@@ -177,6 +177,8 @@ func TestSmallLimitsBreakNoRule(t *testing.T) {
 	}
 }
 
+var divided = flag.Bool("divided", false, "look for the planted bugs in networks that are played in parts")
+
 // TestPlantedBugsAreCaught runs the campaign on each bug, until a seed breaks
 // the expected rule that passes without the bug.
 func TestPlantedBugsAreCaught(t *testing.T) {
@@ -185,7 +187,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(p.name, func(t *testing.T) {
 			binary := p.build(t, "../../../cmd/levee", "build")
 			for next := 1; next <= seeds; {
-				out, err := exec.CommandContext(t.Context(), binary, "campaign", "--seed", fmt.Sprint(next), "--seeds", fmt.Sprint(seeds+1-next), "--stop-after", "1", "--json").Output()
+				out, err := exec.CommandContext(t.Context(), binary, "campaign", "--seed", fmt.Sprint(next), "--seeds", fmt.Sprint(seeds+1-next), "--stop-after", "1", "--json", fmt.Sprint("--divided=", *divided)).Output()
 				var report Report
 				if json.Unmarshal(out, &report) != nil {
 					t.Fatalf("%v: %s", err, out)
@@ -223,7 +225,7 @@ func passesUnplanted(t *testing.T, seed uint64) bool {
 	if err != nil {
 		t.Fatal(err)
 	}
-	outcome, err := Try(t.Context(), sc)
+	outcome, err := Options{Divided: *divided}.Try(t.Context(), sc)
 	return err == nil && len(outcome.Violations) == 0
 }
 
