@@ -40,4 +40,7 @@ In the last run none of the center's five streams broke or lapsed. A label came 
 I had expected the middle column to be the end. Its labels never stopped, but one shard's rows did, for 35 s. Two starved replicas each seem better than the other now and then, and my likeliest cause was a relay that had left one and could not begin at the other. I did not log that run's relays.
 The relay now reads its old connection until the new one has a label, and its feed at the shard no longer waits for the lock to send a sign of life. The two were not timed apart.
 
+With nine flooded shards of 200 giving only news, half a second of a feed takes about 28 ms of CPU, over 300 rounds: `BenchmarkALabelWhileFloodedShardsGiveOnlyNews`.
+A stream whose first answer has 2.1 million rows, or 190 MB, began through a gateway in 1.8 and 2.8 s with the Go client, on a starved machine, and did not break.
+
 **The price.** A healthy shard that is slower than 1.2 s is now `unavailable` in the nation's stream, where the whole stream had no label. With [125 shards on too few cores](wide-reads.md#125-small-shards), most labels had such parts.

@@ -75,3 +75,31 @@ func (f *flood) sheetAt(s int, p roster.Period, now roster.Time) sheet.Sheet {
 	}
 	return made
 }
+
+// BenchmarkALabelWhileFloodedShardsGiveOnlyNews is half a second of a national feed: the news of nine flooded shards, and a round that none of them answers.
+func BenchmarkALabelWhileFloodedShardsGiveOnlyNews(b *testing.B) {
+	const subregions, rowsEach = 1800, 2
+	plan, err := roster.NewPlan(roster.DefaultConfig(0, subregions))
+	if err != nil {
+		b.Fatal(err)
+	}
+	flood := flood{plan: plan, whole: map[[2]int]sheet.Sheet{}}
+	feed, now := Feed{Choice: &sheet.Choice{Plan: plan, Values: roster.AllValues}}, roster.Time(time.Hour)
+	feed.Confirm(feed.Begin(), flood.at(now))
+	for b.Loop() {
+		now = now.Add(AskEvery)
+		a := &api.Answer{From: now.Add(-10 * time.Minute).Stamp(), To: now.Stamp(), Watermark: now.Stamp()}
+		for _, share := range Split(plan, api.Span(0, subregions-1)) {
+			for some := range slices.Chunk(share.Subregions, 10) {
+				var news api.Entries
+				for i := range rowsEach * len(some) {
+					s := some[i/rowsEach]
+					news.Readings = append(news.Readings, api.Reading{Sensor: i, Subregion: s, Time: now.Stamp(), Value: 90, KM: plan.KM(s, 0)})
+				}
+				feed.Hear(news)
+			}
+			share.Merge(a, nil, "")
+		}
+		feed.Confirm(feed.Begin(), a)
+	}
+}
