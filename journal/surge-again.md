@@ -5,6 +5,7 @@
 [The first run at full size](surge-at-full-size.md) led to five changes, which no run with separate machines has tried, and left the crowd as it was.
 
 1. **Five shards on 25 machines.** Do flooded shards now hold while their links are out, and does the national stream keep its labels? Where does a staff query's time go in the crowd? One machine cannot say, since its load takes the cores that it measures.
+2. **25 shards on 109 machines,** once the crowd, the gaps of an outage, the national streams and the probes have changed. How far is each figure of the surge from its target and its floor, and where does the time go now? If it holds, what gives way first under a larger flood and more queries?
 
 ## Five shards on 25 machines
 
