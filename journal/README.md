@@ -786,6 +786,22 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Holding 0.7.0 against its promises in a deep flood](promise-check-0.7.0.md)
 - [Checking gateways, standbys, cells and districts](promise-check-gateways.md)
 - [Tests that 0.7.0 replaced, read a second time](replaced-tests-0.7.0.md)
+- [Where the time goes: the surge again](surge-again.md)
+- [Staff in a crowd](crowd.md)
+- [Gaps are worked out once](gaps-once.md)
+- [The nation's stream](national-streams.md)
+- [Wide reads in a surge](wide-reads.md)
+- [Splitting httpapi](splitting-httpapi.md)
+- [A calm cell closes by itself](calm-cells.md)
+- [Simulating in parts](simulating-in-parts.md)
+- [Replacing the root](replacing-the-root.md)
+
+## Storms and instruments
+
+- [Where a storm was worst, and steps of the calendar](peaks.md)
+- [Trying rules on the past](trying-rules.md)
+- [A river for the simulator](river.md)
+- [Instruments' readings go in the office log](instruments.md)
 
 ## Measurements and the code's shape
 
