@@ -43,6 +43,9 @@ func sievesFor(plan *roster.Plan, book *danger.Book, subregion int) (all []*siev
 // advance asks about the next hour, and the first time about the windows that reach into that.
 func (s *sieve) advance(t *Trial, hour danger.Span, account *account) error {
 	earliest := max(0, hour.From.Add(-s.lookBack))
+	if hour.From >= t.Readable.To {
+		earliest = hour.From // or the time before would lend its label to one of which nothing is known
+	}
 	a, err := t.Ask(s.kind, s.values, danger.Span{From: cmp.Or(s.reached, earliest), To: hour.To}, s.values == roster.AllValues)
 	if err != nil {
 		return err

@@ -78,7 +78,8 @@ func TestAViewerTriesRulesThroughAGateway(t *testing.T) {
 func TestATrialOfATimeWithNoReadingsIsUnavailableAtOnce(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
-	for _, window := range []api.Window{{From: 1, To: start.Stamp() - 1000}, {From: start.Add(time.Hour).Stamp(), To: start.Add(150 * 365 * api.Day).Stamp()}} {
+	// The last seconds are later than the watermark, though a rule's window reaches back from them to before it.
+	for _, window := range []api.Window{{Last: 5 * time.Second}, {From: 1, To: start.Stamp() - 1000}, {From: start.Add(time.Hour).Stamp(), To: start.Add(150 * 365 * api.Day).Stamp()}} {
 		if tried := must(w.client(0).TryRules(t.Context(), api.TrialQuery{Window: window})); tried.Label != api.Unavailable || len(tried.Alarms) > 0 {
 			t.Errorf("%+v", tried)
 		}
