@@ -10,6 +10,7 @@ import (
 	"github.com/goccy/go-yaml/ast"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/platform/plaintext"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/field"
 )
@@ -54,7 +55,12 @@ func (r *Rule) checkPlace(subregions int) error {
 // ParseRules returns the danger list of a file in the form of a scenario, for a
 // running network. It takes nothing else from the file, but refuses what no scenario could hold, since that
 // may be part of a rule. The network checks the rules.
-func ParseRules(name string, text []byte, network *api.Status) ([]api.Rule, error) {
+func ParseRules(name string, text []byte, network *api.Status) (_ []api.Rule, err error) {
+	if len(text) <= MaxFileSize { // a longer one may have been cut short, and must still be refused
+		if text, err = plaintext.Decode(text); err != nil {
+			return nil, err
+		}
+	}
 	settings, err := parseFile(name, text, 0)
 	if err != nil {
 		return nil, err

@@ -24,6 +24,13 @@ func TestARulesFileWithAStrayKeyIsRefusedAtItsLine(t *testing.T) {
 	}
 }
 
+func TestARuleKeepsItsNameInAFileThatWindowsHasSaved(t *testing.T) {
+	rules, err := ParseRules("rules.yaml", []byte("danger:\r\n- {name: \xe9\xe9n, above: 100}\r\n"), &api.Status{Subregions: 6})
+	if err != nil || len(rules) != 1 || rules[0].Name != "één" {
+		t.Errorf("%+v, %v", rules, err)
+	}
+}
+
 func TestPatternsInRulesAreNotExpanded(t *testing.T) {
 	const text = "extends: calm\nlayout: {subregions: 6}\ndanger: [{above: 1, subregions: all}, {above: 2, subregions: every 2 from 1}]"
 	want := []api.Rule{{Threshold: api.Threshold{Above: new(1.0)}}, {Subregions: "every 2 from 1", Threshold: api.Threshold{Above: new(2.0)}}}
