@@ -31,10 +31,20 @@ Means are whole hundredths, so that pages, index and DuckDB agree on ties.
 
 ## The index
 
-Two more records for each kind of each sealed hour: the figures, of about 130 B, and the quartiles, of about 600 B. The index's version did not rise. That would have made every query of history slow after an upgrade, and again after taking it back.
+Two more records for each kind of each sealed hour: the figures, and the quartiles. The index's version did not rise. That would have made every query of history slow after an upgrade, and again after taking it back.
 Instead each record has the checksum of its readings, since 0.6.0 would renew an hour's other records and leave these. A start that finds the newest hour without them indexes the history again in the background.
 
 What is missing is counted by the code of a series with one step, so the two cannot differ on a label.
+
+On three shared cores, which also ran the whole network:
+
+| Subregions | Sensors in each | Window | Peaks |
+|--:|--:|--:|--:|
+| 16 | 200 | 30 d | 0.06 to 0.18 s. DuckDB takes 13.5 s over the export |
+| 200 | 10 | 30 d | 0.21 to 0.29 s |
+| 200 | 200 | 3 d | 0.27 to 0.36 s |
+
+A month of 200 with 200 sensors each was not timed, since that past takes up to 63 GB.
 
 ## Steps of the calendar
 
@@ -45,3 +55,5 @@ Periods count from the network's start, so midnight cuts one in two.
 | Shift the steps by whole periods | A day ends up to 30 s from midnight, and no count agrees with pandas |
 | A series of its own for each step | Each end unpacks a whole segment under the lock |
 | **A list of ends, and a scan of the hour that one cuts** | A segment is read for each end. So steps still count from the network's start unless a zone is given |
+
+Across two shards, pandas grouped 12.8 million exported readings by the days of Amsterdam, Santiago and Lord Howe, by New York's weeks, and by Amsterdam's months and hours. Every count, lowest, mean and highest equalled the series' CSV and Arrow, on days of 23, 23.5, 24.5 and 25 hours too.
