@@ -159,12 +159,25 @@ danger: [{name: rising, rise: 5}]`)
 	}
 }
 
+// What a lone primary drops still comes through a neighbour. Only if its backups collude is there nothing to judge but the bands.
 func TestReadingsThatAnAttackerDropsCountByTheirBand(t *testing.T) {
-	s := calmUntil(t, `
+	t.Parallel()
+	for attacker, onlyBands := range map[string]bool{"drop-before-ack": false, "collude": true} {
+		for seed := 1; seed <= 3; seed++ {
+			t.Run(fmt.Sprint(attacker, " with seed ", seed), func(t *testing.T) {
+				s := calmUntil(t, fmt.Sprintf(`
+seed: %d
 values: {floods: [{subregions: 1, at: 40s, share: 0.4}]}
-attackers: [{kind: drop-before-ack, subregions: 1, at: 30s}]`)
-	if a := s.danger(2 * time.Minute); !a.Peak.ByBand && len(s.ask(s.Elapsed(), 1).Readings) > 5 {
-		t.Errorf("the readings arrived after all: %+v", a)
+attackers: [{kind: %s, subregions: 1, at: 30s}]`, seed, attacker))
+				a := s.danger(2 * time.Minute)
+				if a.Level != api.LevelAction || a.Opened > sim.Start.Add(70*time.Second).Stamp() {
+					t.Errorf("the alarm is late or too mild: %+v", a)
+				}
+				if rows := len(s.ask(s.Elapsed(), 1).Readings); onlyBands && (!a.Peak.ByBand || rows > 5) {
+					t.Errorf("%d readings arrived after all, and the peak is %+v", rows, a.Peak)
+				}
+			})
+		}
 	}
 }
 

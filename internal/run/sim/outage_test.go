@@ -178,6 +178,31 @@ func TestADetourDrownsNobody(t *testing.T) {
 	}
 }
 
+// The case "too heavy" above is quiet on only about half of all seeds. On the rest the detour fails, and the living are
+// unheard, which is a known issue. The flood must still be told, and the alarm must end with the repair.
+func TestADetourThatFailsCallsNobodyDrownedAndHidesNoFlood(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(2); seed <= 5; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			sc := detourScenario(t, 400, "{what: power-loss, who: storage 0, at: 1m, for: 7m}")
+			sc.Seed = seed
+			s := tellWith(t, sc, sim.Options{})
+			if a := s.danger(7 * time.Minute); a.Closed != nil || a.Level != api.LevelAction || !slices.Equal(a.Subregions, api.Span(0, 2)) {
+				t.Errorf("in the outage, the flood's alarm is %+v", a)
+			}
+			during := s.alarmsAt(s.Elapsed(), api.Silence)
+			after := s.alarmsAt(10*time.Minute, api.Silence)
+			if slices.ContainsFunc(slices.Concat(during, after), func(a api.Alarm) bool { return check.SaysStopped(&a) }) {
+				t.Errorf("the living are said to have stopped: %+v, and then %+v", during, after)
+			}
+			if slices.ContainsFunc(after, func(a api.Alarm) bool { return a.Closed == nil }) {
+				t.Errorf("two minutes after the repair: %+v", after)
+			}
+		})
+	}
+}
+
 // A node that is only cut off still takes its sensors' digests, so those whose reports miss the detour leave no trace.
 func TestALossyDetourRoundACutOffNodeDrownsNobody(t *testing.T) {
 	t.Parallel()

@@ -41,6 +41,30 @@ func TestAStreamKnowsOfAnotherShardsDistantNode(t *testing.T) {
 	if trip := (streamHost{s}).FarTrip(); trip != time.Second {
 		t.Errorf("it takes the round trip to be %v", trip)
 	}
+	s.slowShards.note(1)
+	if host := (streamHost{s}); host.WasSlow(0, time.Hour) || !host.WasSlow(1, time.Hour) {
+		t.Error("it does not know which shard has been slow")
+	}
+}
+
+// The gate has one seat for each client.
+func TestARoundGivesItsSeatBackWhetherItFailsOrNot(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	for control, memory := range []int64{plenty, 1} {
+		s := w.servers[control]
+		s.gate = gateOf(2, memory)
+		a, err := streamHost{s}.Ask(t.Context(), admit.Client{}, must(s.resolve(standing(0, 0).Query)), 0)
+		if (err == nil) != (memory == plenty) {
+			t.Fatalf("with %d bytes: %v", memory, err)
+		}
+		if err == nil {
+			a.Release()
+		}
+		if _, err := s.gate.Enter(admit.Client{}); err != nil {
+			t.Errorf("with %d bytes, the next round is refused: %v", memory, err)
+		}
+	}
 }
 
 // A feed sends a sign of life only once AwaitTurn has returned.

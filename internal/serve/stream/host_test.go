@@ -52,7 +52,8 @@ type testHost struct {
 	refusal error
 	known   api.Entries
 	farTrip time.Duration
-	slow    bool
+	// slow is set if the other shard has lately been slow to reply.
+	slow bool
 	// stuck, unless it is nil, is closed when the process runs again.
 	stuck chan struct{}
 	// released counts the answers that have been given back.
@@ -103,22 +104,23 @@ func (h *testHost) Missed(context.Context, admit.Client, int, resume.Request) (r
 	return resume.Reply{Late: query.Late{Entries: h.known}}, nil
 }
 
+func (h *testHost) WasSlow(shard int, _ time.Duration) bool { return h.slow && shard == 1 }
+
 func (h *testHost) AwaitTurn() {
 	if h.stuck != nil {
 		<-h.stuck
 	}
 }
 
-func (h *testHost) Source(shard, _ int) int         { return h.plan.ReplicasOf(shard)[0] }
-func (h *testHost) HasBetterSource(int, int) bool   { return false }
-func (h *testHost) StreamOf(api.Query) uint32       { return 1 }
-func (h *testHost) AdmitFeed(admit.Client) error    { return nil }
-func (h *testHost) NoteRefusal()                    {}
-func (h *testHost) Footprint(*api.Answer) int64     { return 0 }
-func (h *testHost) Patience() time.Duration         { return 3 * h.plan.Deadline }
-func (h *testHost) FarTrip() time.Duration          { return h.farTrip }
-func (h *testHost) WasSlow(int, time.Duration) bool { return h.slow }
-func (h *testHost) Listen(func([]query.News))       {}
-func (h *testHost) Known(query.Query) api.Entries   { return h.known }
-func (h *testHost) Level() resume.Level             { return resume.Level{} }
-func (h *testHost) RoundTrip() time.Duration        { return 0 }
+func (h *testHost) Source(shard, _ int) int       { return h.plan.ReplicasOf(shard)[0] }
+func (h *testHost) HasBetterSource(int, int) bool { return false }
+func (h *testHost) StreamOf(api.Query) uint32     { return 1 }
+func (h *testHost) AdmitFeed(admit.Client) error  { return nil }
+func (h *testHost) NoteRefusal()                  {}
+func (h *testHost) Footprint(*api.Answer) int64   { return 0 }
+func (h *testHost) Patience() time.Duration       { return 3 * h.plan.Deadline }
+func (h *testHost) FarTrip() time.Duration        { return h.farTrip }
+func (h *testHost) Listen(func([]query.News))     {}
+func (h *testHost) Known(query.Query) api.Entries { return h.known }
+func (h *testHost) Level() resume.Level           { return resume.Level{} }
+func (h *testHost) RoundTrip() time.Duration      { return 0 }
