@@ -88,3 +88,9 @@ The thief restored that backup, rotated the operator's token, moved a replica to
 | An ordinary rekey of every storage node | Each makes a revision and then pins its log, which is over 10,000 revisions at 5,000 subregions. A thief can also use up a node's 15 rekeys. The pins would gain nothing against one who has the sensors' keys |
 | Give a late machine empty disks | It is sound against anything that the thief has planted there. But most late machines were only behind a dead tower, and may have the last copy of something |
 | Have storage nodes take new horizons for their old | If both replicas were empty at the replacement, nobody could sign them, and the logs could never be read again |
+
+## A slow restart
+
+On a loaded machine three of the tests once never saw every reading. Their restarts had taken 3 to 5 s, with a period of 2 s, and a resumed sensor took only its last slot. With the sensors' start held back by 7 s that failed again. They now take every slot that they missed, and with the same delay those tests and the upgrade's pass. A second restart before the sensors are up can still skip slots, and `levee up` says so.
+
+One run with that delay lacked one reading for good, as `lost-in-transit`. It was taken 77 s after the replacement, about when the test rekeys its primary and restarts a backup. The cause is not known.

@@ -14,7 +14,7 @@ The target was 10 s without answers on 20 machines.
 | How does the supervisor change? | `exec`, with the same command line | An exit needs a service manager, and costs its pause. A child leaves a chain of old programs |
 | When is the copy made? | After the stores stop, with hard links to their tables. The program is copied before | Checkpoints of running stores cost no blind time, but are from different moments. A control process's could hold batches that no storage node's has |
 | What if the new program does not start? | It is first tried with the real command line and directory. If a process fails later, its supervisor becomes the old program again, and the command takes the rest back | Putting the copies back unasked could lose what was confirmed meanwhile |
-| How do the sensors go on? | The old process notes the moment at which it halted them, and which spares were on. The new one treats the time between as a stall | A plain restart skips the slots in between. Leaving the old process running would make two releases talk |
+| How do the sensors go on? | The old process notes the moment at which it halted them, and which spares were on. The new one takes the readings of the time between, up to a minute. At first it treated that as a stall, which skipped slots when a restart outlasted a period | A plain restart skips the slots in between. Leaving the old process running would make two releases talk |
 
 Only the chosen ones were built. Two hazards showed in the code:
 

@@ -64,6 +64,11 @@ func (r running) requireRowsOnce(before *api.Answer, what string, whole func(*ap
 	r.Helper()
 	q := api.Query{Kind: "pressure", From: before.From, To: before.Watermark}
 	var after *api.Answer
+	defer func() {
+		if r.Failed() && after != nil {
+			r.Logf("the last answer was %s up to %v, with the gaps %+v", after.Label, after.Watermark, after.Gaps)
+		}
+	}()
 	eventually(r.T, what, func() (ok bool) {
 		var err error
 		after, err = r.client.Query(r.Context(), q)

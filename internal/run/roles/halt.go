@@ -11,7 +11,7 @@ import (
 )
 
 // Real sensors stay on while the servers are upgraded. The simulated ones change their process, so the old one
-// leaves haltFile, and the new one goes on from there as after a short stall. Later releases read that file.
+// leaves haltFile, and the new one takes the readings of the time between. Later releases read that file.
 const haltFile = "halted"
 
 // halted has the sensors that were on, each with the time up to which it has taken its readings.

@@ -363,3 +363,26 @@ type nowhere struct{ net.Conn }
 
 func (nowhere) Write(b []byte) (int, error) { return len(b), nil }
 func (nowhere) Close() error                { return nil }
+
+// sleeper notes when it is woken.
+type sleeper struct {
+	transceiver.Station
+	woken []roster.Time
+}
+
+func (s *sleeper) Wake(now roster.Time) { s.woken = append(s.woken, now) }
+
+func TestASensorThatResumesIsWokenInEveryPeriodThatItMissed(t *testing.T) {
+	l := newLevee(t)
+	id, station := roster.SensorID(l.west), &sleeper{}
+	until := l.Plan.Start.Add(l.Plan.Period)
+	now := until.Add(7 * l.Plan.Period / 2)
+	sensors := must(NewSensors(SensorsOptions{Layout: l.Layout, Sensors: []roster.SensorID{id}, Log: quiet}))
+	sensors.Resume(map[roster.SensorID]roster.Time{id: until})
+	sensors.Attach(now, l.west, station)
+	for period := l.Plan.LastDue(id, until) + 1; period <= l.Plan.LastDue(id, now); period++ {
+		if !slices.ContainsFunc(station.woken, func(at roster.Time) bool { return l.Plan.LastDue(id, at) == period }) {
+			t.Errorf("it takes no reading in period %d, since it is woken at %v", period, station.woken)
+		}
+	}
+}

@@ -91,7 +91,11 @@ func (s *Sensors) Attach(now roster.Time, addr transceiver.Addr, station transce
 	if s.host.timer != nil { // otherwise Run wakes it
 		s.host.alarms.Set(int(p.index), now)
 	} else if until, halted := s.halted[s.options.Sensors[p.index]]; halted {
-		station.Wake(until + 1)
+		// A real sensor has stayed on, so it has taken every reading of the time between.
+		for at := until + 1; at < now; at = at.Add(s.options.Plan.Period) {
+			station.Wake(at)
+		}
+		station.Wake(max(now, until+1))
 	}
 }
 
