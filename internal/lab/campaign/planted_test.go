@@ -46,7 +46,7 @@ var plants = []plant{
 	{"sites/a-poor-site-goes-unnoticed", "slow control site", poorSiteUnnoticed},
 	// A leader whose own probes are late gives its nodes up, which hides that from the others' answers.
 	{"sites/a-late-leader-is-followed", "the others answer", slices.Concat(poorSiteUnnoticed, []edit{
-		{"shard/control/peers.go", "timely := node.leader == nil && node.answering && !node.down && !ps.probes.doubts(node, shared)", "timely := node.leader == nil"},
+		{"shard/control/peers.go", "timely := node.leader == nil && node.answering && !node.down && !ps.probes.doubts(node, shared)", "timely, _ := node.leader == nil, shared"},
 	})},
 
 	{"sensor/a-reboot-empties-the-flash", "surviving sensor", []edit{{"sensor/sensor.go", "flash.Open(chip)", "flash.Open(flash.NewMemory(flash.Size))"}}},
