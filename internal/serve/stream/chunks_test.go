@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 	"time"
+	"weak"
 )
 
 // readerOf returns the client's end of a connection that is sent the chunks from now on.
@@ -93,4 +94,22 @@ func TestWaitingChunksShareAWriteAndAreLeftAsTheyWere(t *testing.T) {
 	if !slices.Equal(open.sizes, []int{16 << 10, 1}) || shared[:2][1] != 0 || closed.sizes != nil {
 		t.Errorf("the writes are of %v, and %v with no deadline; the first chunk is %v", open.sizes, closed.sizes, shared[:2])
 	}
+}
+
+func TestAReaderKeepsNoEventThatItHasSent(t *testing.T) {
+	ps := newChunks()
+	r, first := &Reader{feed: &feed{chunks: ps}, next: ps.tail}, weak.Make(ps.tail)
+	server, client := net.Pipe()
+	var delivering sync.WaitGroup
+	delivering.Go(func() { r.Deliver(server, func() bool { return true }) })
+	for range 3 {
+		ps.add([]byte("x"), nil, time.Now())
+		must(client.Read(make([]byte, 1)))
+	}
+	if runtime.GC(); first.Value() != nil {
+		t.Error("the first event is still in memory, and with it all that follow")
+	}
+	ps.end()
+	delivering.Wait()
+	runtime.KeepAlive(r)
 }

@@ -19,7 +19,9 @@ type Reader struct {
 
 // Deliver writes the events after those of Begin, until the feed ends, allowed says no, or the reader has gone or fallen behind.
 func (r *Reader) Deliver(conn Outlet, allowed func() bool) {
-	r.feed.chunks.deliver(conn, r.next, &r.place, allowed)
+	first := r.next
+	r.next = nil // a chunk keeps every later one in memory
+	r.feed.chunks.deliver(conn, first, &r.place, allowed)
 }
 
 // Leave gives up a reader's place. A feed ends with its last reader.
