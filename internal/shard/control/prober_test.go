@@ -98,7 +98,7 @@ func TestWhenProbesGoAndWhenANodeIsGivenUp(t *testing.T) {
 		downAt int
 	}{
 		"a near node answers":       {func(r run) { r.near().ask(1).until(1).answer(0) }, []int{0}, 0},
-		"a near node is silent":     {func(r run) { r.near().ask(1) }, []int{0, 20, 40}, 403},
+		"a near node is silent":     {func(r run) { r.near().ask(1) }, []int{0, 20, 40, 80, 127, 175}, 403},
 		"a far node is silent":      {func(r run) { r.far().ask(1) }, []int{0, 107, 215}, 700},
 		"late repeats go sooner":    {func(r run) { r.far().ask(1) }, []int{0, 107, 215, 300, 353, 407, 461}, 700},
 		"the link is not yet known": {func(r run) { r.ask(1) }, []int{0, 95, 190}, 400},

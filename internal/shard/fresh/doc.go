@@ -7,9 +7,10 @@
 //
 // # Probes on a backhaul
 //
-// On a backhaul, probes are spaced by 95 ms and an eighth of the round trip, which bounds their bytes however many
-// queries there are. While a reply is late they go twice as often. A primary leaves its newest batch out of a reply
-// until a backup has confirmed it, or for 3 s. No receipt can rest on such a batch, so no query need wait for it.
+// On a quick link a probe is repeated after 20 ms, and then more slowly, down to once in 47 ms. On a backhaul, probes
+// are spaced by 95 ms and an eighth of the round trip, which bounds their bytes however many queries there are. While a
+// reply is late they go twice as often. A primary leaves its newest batch out of a reply until a backup has confirmed
+// it, or for 3 s. No receipt can rest on such a batch, so no query need wait for it.
 //
 // # Wide queries under load
 //
