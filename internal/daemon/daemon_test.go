@@ -29,7 +29,6 @@ type quietRadio struct{}
 func (r quietRadio) Port() transceiver.Port                             { return r }
 func (quietRadio) Transmit(transceiver.Frame)                           {}
 func (quietRadio) Held() time.Duration                                  { return 0 }
-func (quietRadio) Flush()                                               {}
 func (quietRadio) WakeAt(roster.Time)                                   {}
 func (quietRadio) Run(ctx context.Context, _ transceiver.Station) error { <-ctx.Done(); return nil }
 

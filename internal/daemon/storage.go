@@ -28,8 +28,6 @@ type Radio interface {
 	Port() transceiver.Port
 	// Held is for storage.Options.
 	Held() time.Duration
-	// Flush sends the frames that the port has been given. It is called under the Storage's lock.
-	Flush()
 	// Run drives the station until ctx ends, and holds the Storage's lock during each call.
 	Run(ctx context.Context, station transceiver.Station) error
 }
@@ -142,24 +140,20 @@ func (d *Storage) Snapshot(dir string) error { return d.disk.Snapshot(dir) }
 // Lock begins a call into the site, or a run of them.
 func (d *Storage) Lock() { d.mu.Lock() }
 
-// Unlock ends it, does what has come due, and sends what may go.
+// Unlock ends it, and sends what may go.
 func (d *Storage) Unlock() {
 	d.end.Flush(steadyNow())
-	due := d.site.Due()
-	if now := Now(); now >= due {
-		d.site.Tick(now)
-		d.end.Flush(steadyNow())
-		due = d.site.Due()
-	}
-	d.radio.Flush()
 	d.endTimer.Move(d.end.Due())
-	d.siteTimer.Move(due)
+	d.siteTimer.Move(d.site.Due())
 	d.mu.Unlock()
 }
 
 func (d *Storage) tick() {
 	d.Lock()
 	defer d.Unlock()
+	if t := Now(); t >= d.site.Due() {
+		d.site.Tick(t)
+	}
 }
 
 func (d *Storage) synced(ticket uint64) {

@@ -161,9 +161,6 @@ func NewGateway(o GatewayOptions) *Gateway {
 // Port returns the station's radio.
 func (g *Gateway) Port() transceiver.Port { return &g.host.ports[0] }
 
-// Flush must follow the frames that are transmitted outside Run's calls on the station. A run of them then goes in one write.
-func (g *Gateway) Flush() { g.host.settle() }
-
 // Held returns how long the frame or outcome that the station is being given has waited in the radio.
 func (g *Gateway) Held() time.Duration { return g.host.held }
 

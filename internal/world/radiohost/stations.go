@@ -101,6 +101,9 @@ func (p *port) Transmit(f transceiver.Frame) {
 	case unicast:
 		h.failures.Add(h.time().Add(giveUp), failure{p, p.station, f})
 	}
+	if !h.handling && h.timer != nil {
+		h.timer.Set(0) // so that a run of frames goes in one write
+	}
 }
 
 // WakeAt implements transceiver.Port.
