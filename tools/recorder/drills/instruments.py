@@ -1,5 +1,8 @@
 """Loggers post without a pause while disks are lost, standbys take over, and the network grows, is restored or gets a new root."""
 
+import os
+import shutil
+
 from common import GATEWAY, now
 from drills.kit import drill, four_shards, restore, scenario, strike, takers
 from drills.standbys import FIRST_STANDBY, lose
@@ -27,6 +30,16 @@ def end(r: Run, gauges: Gauges, *spiked: int) -> None:
 
 def wipe_every_control(r: Run) -> None:
     r.fault(*[f"{what} control {n}" for what in ("wipe", "restart") for n in r.ports])
+
+
+def replace_root(r: Run, flags: str, status: int, *restarted: str) -> None:
+    """That ends every named token, so the clients forget those."""
+    r.named, began = [], now()
+    r.expect("P790", "the root is replaced", r.levee("replace-root " + flags, may_refuse=True) == status, r.said)
+    for who in (*restarted, "radio 0", "sensors 0"):
+        r.caused("restart " + who, began)
+    r.named = []
+    r.get(0, "/v1/webhook/secret")
 
 
 def spike(r: Run, gauges: Gauges, server: int, subregion: int) -> None:
@@ -101,13 +114,8 @@ def gauges_get_a_new_root(r: Run) -> None:
     gauges = begin(r, 0.5)
     r.at(100)
     spike(r, gauges, 0, 4)
-    former, r.named = r.token, []  # Every named token ends.
-    began = now()
-    r.levee("replace-root")
-    for who in ("storage 0-5", "control 0-3", "radio 0", "sensors 0"):
-        r.caused("restart " + who, began)
-    r.named = []
-    r.get(0, "/v1/webhook/secret")
+    former = r.token
+    replace_root(r, "", 0, "storage 0-5", "control 0-3")
     r.expect("P790", "no server takes a former token", not (found := takers(r, former, r.servers())), found)
     r.whole()
     wipe_every_control(r)
@@ -128,3 +136,30 @@ def gauges_outlive_retention(r: Run) -> None:
     r.whole()
     wipe_every_control(r)
     end(r, gauges)
+
+
+@drill(four_shards(("2-5", 5), ("9-11", 70)) + f"protocol: {PACKING}\n", machines=True, spare=True)
+def gauges_leave_a_machine_behind(r: Run) -> None:
+    """The root is replaced by the runbook while a shard is on its standby, and a storage machine is off. Every control disk is lost in the end."""
+    gauges, master = begin(r, 0.1), os.path.join(r.folder, "master")
+    r.levee("master-key " + master, may_refuse=True)
+    for name in r.hosts:
+        shutil.copy(os.path.join(master, name + ".pin"), os.path.join(r.disk(name), "pin"))
+    r.levee("master-key " + master)
+    r.at(60)
+    lose(r, 1)
+    spike(r, gauges, GATEWAY, 4)
+    held, began = ",".join(os.listdir(os.path.join(r.disk("east-2"), "storage"))), now()
+    r.halt("east-2")
+    r.caused("kill storage " + held, began)
+    r.sleep(10)
+    others = ",".join(str(n) for n in range(12) if str(n) not in held.split(","))
+    replace_root(r, f"--master-key {master} --leave-behind", 3, "storage " + others, "control 0-11", "gateway 0-3")
+    r.sleep(20)
+    spike(r, gauges, GATEWAY, 10)
+    r.switch_on("east-2")
+    r.sleep(10)
+    replace_root(r, "--master-key " + master, 0, "storage " + held)
+    r.whole()
+    wipe_every_control(r)
+    end(r, gauges, 4, 10)

@@ -212,6 +212,7 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
             owed = p["witnessed_only"] - (0 if q.p.get("gaps") == "all" else p["out_of_range"])
             banded = sum(g["subregion"] == n and "band" in g for g in a["gaps"])
             rec.must("P3", "a witnessed reading that is counted is listed", banded >= owed, lambda: here("part %d lists %d of %d" % (n, banded, owed)))
+        no_stale_gaps(rec, e, p, listed[n])
         taken, excuses = within(truth.taken.get((q.kind, n), []), after, min(upto, mark)), 0
         rec.applied["P1"] += label == "complete"
         rec.applied["P8"] += 1
@@ -279,6 +280,16 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
         question = tuple(sorted((k, v) for k, v in q.p.items() if k != "format"))
         for n, p in parts.items():
             rec.pinned[question, n].append((e, p, frozenset((r["sensor"], r["time"]) for r in a["readings"] if r["subregion"] == n), listed[n]))
+
+
+def no_stale_gaps(rec: Record, e: Json, p: Json, gaps: list[Json]) -> None:
+    """A part that is vouched for lists no slot whose reading it had stored before, whether or not its value is in range."""
+    truth = rec.truth
+    for g in (g for g in gaps if g["sensor"] not in rec.orders and not truth.captured and not rec.binding):
+        for key in ((g["sensor"], t) for t in range(ms(g["from"]), ms(g["to"]) + 1, rec.period)):
+            acked = truth.acked.get(key, INF)
+            stale = acked < e["s"] and truth.read[key][2] == p["subregion"] and not rec.forgotten(acked, e["s"])
+            rec.must("P4", "a stored reading is no gap", not stale, lambda: "%s: %s, acknowledged at %s" % (rec.at(e), g, rec.clock(acked)))
 
 
 def two_versions(rec: Record, e: Json, q: Query, p: Json, key: Slot, true: bool, second: bool, gap: bool) -> None:

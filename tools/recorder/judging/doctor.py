@@ -117,6 +117,14 @@ def a_stored_row_becomes_a_gap(c: Record) -> Spoiled:
     return None
 
 
+@doctor("P4", queries.answers)
+def a_gap_outlasts_its_reading(c: Record) -> Spoiled:
+    for e, a, row in answers_with_a_row(c) if not c.truth.captured else ():
+        if e["s"] < c.restored:
+            return [edited(e, dict(as_gap(a, row), readings=json.loads(e["body"])["readings"]))]
+    return None
+
+
 @doctor("P11", queries.answers)
 def a_band_is_false(c: Record) -> Spoiled:
     for e, a, row in answers_with_a_row(c):

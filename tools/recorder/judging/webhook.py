@@ -18,7 +18,8 @@ def signature(secret: str, e: Json) -> str:
 
 def secrets_at(rec: Record, secrets: list[str], t: int) -> list[str]:
     """A new root brings a new secret. While the command runs, either may sign."""
-    return secrets[sum(ended < t for _, ended in rec.new_roots) : 1 + sum(began < t for began, _ in rec.new_roots)]
+    began, ended = min(rec.new_roots, default=(INF, INF))  # A second command only finishes the first.
+    return secrets[ended < t : 1 + (began < t)]
 
 
 def webhook(rec: Record) -> None:
