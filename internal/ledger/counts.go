@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/levee/internal/ledger/varint"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 )
@@ -24,7 +25,7 @@ func (x *indexer) sensorCounts() (record []byte) {
 	}
 	last := roster.SensorID(0)
 	for _, id := range slices.Sorted(maps.Keys(counts)) {
-		record, last = appendVarints(record, int64(id-last), counts[id]), id
+		record, last = varint.Append(record, int64(id-last), counts[id]), id
 	}
 	return record
 }
@@ -38,7 +39,7 @@ func (x *indexer) cellCounts() (record []byte) {
 	last := 0
 	for cell, count := range counts {
 		if count > 0 {
-			record, last = appendVarints(record, int64(cell-last), count), cell
+			record, last = varint.Append(record, int64(cell-last), count), cell
 		}
 	}
 	return record
@@ -61,13 +62,13 @@ func (t *partBuilder) counter(f *fetched) (_ column, found bool) {
 }
 
 // delivered reads that column's record.
-func (t *partBuilder) delivered(f *fetched, counter column, record varints) (count int) {
+func (t *partBuilder) delivered(f *fetched, counter column, record varint.Reader) (count int) {
 	switch counter {
 	case summaries:
 		return f.count
 	case periodTotals:
 		for period := f.First; period <= f.periods.Last; period++ {
-			count += record.totals().count * int(flag(period >= f.periods.First))
+			count += readTotals(&record).count * int(flag(period >= f.periods.First))
 		}
 		return count
 	}
@@ -77,8 +78,8 @@ func (t *partBuilder) delivered(f *fetched, counter column, record varints) (cou
 		last = set[len(set)-1][1]
 	}
 	for at := 0; len(record) > 0 && at <= last; {
-		at += int(record.next())
-		if n := int(record.next()); counter == cellCounts && cells.contain(at) || counter == sensorCounts && t.wants(roster.SensorID(at)) {
+		at += int(record.Next())
+		if n := int(record.Next()); counter == cellCounts && cells.contain(at) || counter == sensorCounts && t.wants(roster.SensorID(at)) {
 			count += n
 		}
 	}

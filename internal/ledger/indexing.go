@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/levee/internal/ledger/rate"
+	"example.com/levee/internal/ledger/varint"
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
@@ -106,17 +107,17 @@ func (x *indexer) histogram() (record []byte) {
 			}
 		}
 		if i > next {
-			record = appendVarints(record, int64(next-i))
+			record = varint.Append(record, int64(next-i))
 		}
-		record, below, next = appendVarints(record, int64(count)), below+count, i+1
+		record, below, next = varint.Append(record, int64(count)), below+count, i+1
 	}
 	return record
 }
 
 // matchesIn reads a histogram. It cannot tell which row is the newest.
-func (s *summary) matchesIn(histogram varints, values roster.Range) (m Matches) {
+func (s *summary) matchesIn(histogram varint.Reader, values roster.Range) (m Matches) {
 	for v := int64(s.lowest); len(histogram) > 0 && v <= int64(values.Max); v++ {
-		switch count := histogram.next(); {
+		switch count := histogram.Next(); {
 		case count < 0:
 			v -= count + 1
 		case v >= int64(values.Min):

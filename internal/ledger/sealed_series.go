@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/ledger/rate"
+	"example.com/levee/internal/ledger/varint"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/segment"
 )
@@ -53,12 +54,12 @@ func (tt *trendBuilder) read(f *fetched, packed segment.Packed, s *scratch) (err
 		f.stretches = []stretch{{plan.PeriodStart(f.First), sum, f.fit.Fit()}}
 		return nil
 	}
-	filters, record := tt.tally.filters(), varints(f.counts.record)
+	filters, record := tt.tally.filters(), varint.Reader(f.counts.record)
 	if tt.findCuts(f, s); f.scan {
 		err = tt.scan(f, packed, s, filters)
 	}
 	for period := f.First; period <= f.periods.Last; period++ {
-		stored, one := record.totals(), stretch{at: plan.PeriodStart(period)}
+		stored, one := readTotals(&record), stretch{at: plan.PeriodStart(period)}
 		if period < f.periods.First {
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"example.com/levee/internal/ledger/rate"
+	"example.com/levee/internal/ledger/varint"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 )
@@ -31,23 +32,23 @@ func (s *summary) pack() []byte {
 		b = binary.LittleEndian.AppendUint64(b, word)
 	}
 	for _, middle := range s.middles {
-		b = appendVarints(b, int64(middle.Min), int64(middle.Max))
+		b = varint.Append(b, int64(middle.Min), int64(middle.Max))
 	}
-	b = appendVarints(s.appendTo(b), int64(s.checksum), int64(flag(s.disputed)))
+	b = varint.Append(s.appendTo(b), int64(s.checksum), int64(flag(s.disputed)))
 	return append(b, s.notes...)
 }
 
 // unpack leaves the notes in the record's memory.
 func (s *summary) unpack(record []byte) {
-	r := varints(record[copy(s.segment[:], record):])
+	r := varint.Reader(record[copy(s.segment[:], record):])
 	for i := range s.fit {
 		s.fit[i], r = binary.LittleEndian.Uint64(r), r[8:]
 	}
 	for i := range s.middles {
-		s.middles[i] = roster.Range{Min: roster.Value(r.next()), Max: roster.Value(r.next())}
+		s.middles[i] = roster.Range{Min: roster.Value(r.Next()), Max: roster.Value(r.Next())}
 	}
-	s.totals = r.totals()
-	s.checksum, s.disputed = uint32(r.next()), r.next() != 0
+	s.totals = readTotals(&r)
+	s.checksum, s.disputed = uint32(r.Next()), r.Next() != 0
 	s.notes = packedNotes(r)
 }
 
@@ -56,27 +57,4 @@ func flag(set bool) byte {
 		return 1
 	}
 	return 0
-}
-
-func appendVarints(b []byte, all ...int64) []byte {
-	for _, n := range all {
-		b = binary.AppendVarint(b, n)
-	}
-	return b
-}
-
-// varints is the unread part of a record whose checksum holds.
-type varints []byte
-
-func (v *varints) next() int64 {
-	// Nearly all have one byte or two, and which cannot be foreseen, so that takes no branch.
-	if b := *v; len(b) > 2 && b[0]&b[1] < 0x80 {
-		long := int64(b[0] >> 7)
-		zigzag := int64(b[0]&0x7f) | int64(b[1])<<7&-long
-		*v = b[1+long:]
-		return zigzag>>1 ^ -(zigzag & 1)
-	}
-	n, size := binary.Varint(*v)
-	*v = (*v)[size:]
-	return n
 }

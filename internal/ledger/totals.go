@@ -1,6 +1,9 @@
 package ledger
 
-import "example.com/levee/internal/proto/roster"
+import (
+	"example.com/levee/internal/ledger/varint"
+	"example.com/levee/internal/proto/roster"
+)
 
 // totals sums up some rows. Over counts those outside a range of normal values.
 type totals struct {
@@ -60,9 +63,9 @@ func (t totals) recounted(normal roster.Range) (_ totals, settled bool) {
 }
 
 func (t *totals) appendTo(b []byte) []byte {
-	return appendVarints(b, int64(t.count), int64(t.over), t.sum, int64(t.lowest), int64(t.highest))
+	return varint.Append(b, int64(t.count), int64(t.over), t.sum, int64(t.lowest), int64(t.highest))
 }
 
-func (v *varints) totals() totals {
-	return totals{int(v.next()), int(v.next()), v.next(), roster.Value(v.next()), roster.Value(v.next())}
+func readTotals(v *varint.Reader) totals {
+	return totals{int(v.Next()), int(v.Next()), v.Next(), roster.Value(v.Next()), roster.Value(v.Next())}
 }

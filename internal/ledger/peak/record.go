@@ -1,9 +1,9 @@
 package peak
 
 import (
-	"encoding/binary"
 	"slices"
 
+	"example.com/levee/internal/ledger/varint"
 	"example.com/levee/internal/proto/roster"
 )
 
@@ -16,19 +16,19 @@ type Record []byte
 func (f *Figures) Append(b []byte, first roster.Period) Record {
 	f.endPeriod(true)
 	h := f.highest
-	if b = appendAll(b, int64(f.count)); f.count == 0 {
+	if b = varint.Append(b, int64(f.count)); f.count == 0 {
 		return b
 	}
-	b = appendAll(b, int64(h.Sensor), int64(h.Period-first), int64(h.X), int64(h.Value))
+	b = varint.Append(b, int64(h.Sensor), int64(h.Period-first), int64(h.X), int64(h.Value))
 	for i := range f.cells {
 		c := &f.cells[i]
-		if b = appendAll(b, int64(c.periodsOver)); !c.hasLevels {
-			b = appendAll(b, 0)
+		if b = varint.Append(b, int64(c.periodsOver)); !c.hasLevels {
+			b = varint.Append(b, 0)
 			continue
 		}
-		b = appendAll(b, 1)
+		b = varint.Append(b, 1)
 		for _, l := range c.levels() {
-			b = appendAll(b, int64(l.step)-int64(first/f.stepPeriods), int64(l.mean))
+			b = varint.Append(b, int64(l.step)-int64(first/f.stepPeriods), int64(l.mean))
 		}
 	}
 	return b
@@ -42,21 +42,21 @@ func (c *course) levels() [4]*level {
 // another limit, the interval's Quartiles must be given, and they say how long each cell was over. Otherwise they are nil.
 func (f *Figures) Join(record Record, first roster.Period, quartiles Quartiles) {
 	f.endPeriod(true)
-	r := varints(record)
-	count := int(r.next())
+	r := varint.Reader(record)
+	count := int(r.Next())
 	if count == 0 {
 		return
 	}
-	highest := Reading{roster.Slot{Sensor: roster.SensorID(r.next()), Period: first + roster.Period(r.next())}, uint8(r.next()), roster.Value(r.next())}
+	highest := Reading{roster.Slot{Sensor: roster.SensorID(r.Next()), Period: first + roster.Period(r.Next())}, uint8(r.Next()), roster.Value(r.Next())}
 	if f.count == 0 || highest.Value > f.highest.Value {
 		f.highest = highest
 	}
 	f.count += count
 	for i := range f.cells {
-		over, later := int(r.next()), course{hasLevels: r.next() != 0}
+		over, later := int(r.Next()), course{hasLevels: r.Next() != 0}
 		if later.hasLevels {
 			for _, l := range later.levels() {
-				*l = level{int32(r.next()) + int32(first/f.stepPeriods), int32(r.next())}
+				*l = level{int32(r.Next()) + int32(first/f.stepPeriods), int32(r.Next())}
 			}
 		}
 		if quartiles != nil {
@@ -93,38 +93,22 @@ func QuartilesOf(plan *roster.Plan, readings []Reading) (q Quartiles) {
 		slices.Sort(all)
 		part, last := []byte(nil), roster.Value(0)
 		for _, v := range slices.Backward(all) {
-			part, last = appendAll(part, int64(v)-int64(last)), v
+			part, last = varint.Append(part, int64(v)-int64(last)), v
 		}
-		q = append(appendAll(q, int64(len(part))), part...)
+		q = append(varint.Append(q, int64(len(part))), part...)
 	}
 	return q
 }
 
 // firstCellOver counts the first cell's periods over a limit, and returns the other cells' parts.
 func (q Quartiles) firstCellOver(limit roster.Value) (periods int, rest Quartiles) {
-	r := varints(q)
-	length := r.next()
+	r := varint.Reader(q)
+	length := r.Next()
 	part, rest := r[:length], Quartiles(r[length:])
 	for value := int64(0); len(part) > 0; periods++ {
-		if value += part.next(); value <= int64(limit) {
+		if value += part.Next(); value <= int64(limit) {
 			break
 		}
 	}
 	return periods, rest
-}
-
-func appendAll(b []byte, all ...int64) []byte {
-	for _, n := range all {
-		b = binary.AppendVarint(b, n)
-	}
-	return b
-}
-
-// varints is the unread part of a record whose checksum has held.
-type varints []byte
-
-func (v *varints) next() int64 {
-	n, size := binary.Varint(*v)
-	*v = (*v)[size:]
-	return n
 }
