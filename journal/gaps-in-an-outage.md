@@ -80,5 +80,7 @@ With `--set deployment.shard_size=10`, and so with gateways, it broke none in 48
 
 ## What stands in the way
 
+[A later entry](gaps-once.md) deals with what follows.
+
 **A shard still makes every gap for every query**, at about 200 ns each. Its own streams still keep theirs as a list, at 160 bytes each. A part's gaps are not shared among streams, since they depend on the window, the watermark and the range.
 The next step would be to keep the cuts of each phase with the view, so that a query makes only those of the phases that its window has moved in. But any report from next door ends a view, about seven times a second in a flood, so views would first have to end by sensor.
