@@ -17,6 +17,8 @@ const (
 	calmSamples = 200
 	// New streams are refused until so many samples after the rounds of their rank were last held back.
 	roundsCalm = 40
+	// A burst counts for half as much after about 2 s.
+	burstFades = 0.98
 	// A lane with fewer queries between two samples has next to nothing to give up.
 	idleDemand = 0.5
 	// A query is refused if it would wait for more than about so many samples.
@@ -48,6 +50,8 @@ type throttle struct {
 	// asked counts the queries since the last sample, and demand is its moving average.
 	asked  int
 	demand float64
+	// burst is the most that one sample has lately had. The rounds of streams come together, at ten times their average.
+	burst float64
 	// lines has one for each district with a query that waits. They take turns.
 	lines []*line
 }
@@ -193,7 +197,7 @@ func (t *throttle) raise() {
 	switch needed := t.endSample(); {
 	case t.limit == 0 || t.calm >= calmSamples:
 		t.limit = 0
-	case t.limit < 2*needed:
+	case t.limit < 2*max(needed, t.burst):
 		t.limit += 0.25 + t.limit/40
 	}
 	t.beginSample()
@@ -201,6 +205,7 @@ func (t *throttle) raise() {
 
 // endSample returns the limit that would hold nothing back.
 func (t *throttle) endSample() (needed float64) {
+	t.burst = max(float64(t.asked), t.burst*burstFades)
 	t.demand, t.asked, t.calm = t.demand+(float64(t.asked)-t.demand)/16, 0, t.calm+1
 	return max(firstLimit, t.demand)
 }

@@ -149,3 +149,26 @@ func TestACrowdOfStreamsIsShedBeforeThoseOnDuty(t *testing.T) {
 		t.Error("a new stream is admitted beside those that are shed, or one on duty is refused")
 	}
 }
+
+// Streams keep in step, so all their rounds come in one sample of ten.
+func TestRoundsThatComeInBurstsAreNotShedForEver(t *testing.T) {
+	for _, streams := range []int{30, 100, 1000} {
+		for _, duty := range []bool{true, false} {
+			var s Shedder
+			play := func(samples int, lag time.Duration) {
+				for sample := range samples {
+					for i := 0; sample%10 == 0 && i < streams; i++ {
+						_, _ = s.Admit(Client{Name: strconv.Itoa(i), Duty: duty, Round: true}) // a refusal costs only a label
+					}
+					s.Observe(lag)
+				}
+			}
+			if play(100, time.Second); s.AdmitStream(Client{Duty: duty}) == nil {
+				t.Fatalf("%d streams: a new one is taken in an overload", streams)
+			}
+			if play(600, 0); s.AdmitStream(Client{Duty: duty}) != nil || s.Shedding() {
+				t.Errorf("%d streams, on duty %v: it still sheds 30 s after an overload", streams, duty)
+			}
+		}
+	}
+}
