@@ -52,6 +52,8 @@ Each row adds to the one before. The first is one run on another machine, and th
 | A goroutine that waits makes way every 200 µs, and not every few | 15.2, 15.3, 15.4, 16.9 | 7.8 |
 | Only messages with batches are copied between control processes | 14.2, 14.5, 14.6, 15.0 | **8.2** |
 
+**So the aim is only just met, and only on a quiet host.** Three later runs, each beside a run on a ninth core, reached 8.3, 6.1 and 5.9. During the two slow ones the host kept the virtual cores waiting. Only `storm` was timed.
+
 A goroutine that makes way goes on in any thread. So the busiest part kept moving to a core with a cold cache.
 
 ### Where the time goes
@@ -78,11 +80,24 @@ All the parts together are 46 s, which 8 cores could do in 5.8. But one control 
 | 7 or 20 subregions in a part | Within the noise, and on one core too |
 | Sleeping after 30 µs of waiting | 26 to 30 s. A window is too short to wake a thread for |
 | The processor's pause instruction while waiting | Nothing. I had guessed that waiting threads slowed their cores' twins |
+| A core for each replica, which takes no other part | 13.7, 19.5 and 21.4 s, against 14.5, 19.6 and 20.3 |
 | No garbage collection | Nothing |
+
+## Five shards
+
+This is `levee sim storm --seed 4103 --for 30s --subregions 1000`, with its start, in three runs in turn. The host was busy during the first two divided ones. No promise broke.
+
+| | Seconds | Times real time |
+|---|--:|--:|
+| One part | 78.9, 71.3, 64.7 | 0.4 |
+| Divided, on 8 cores | 16.7, 16.5, 11.1 | **1.8 to 2.7** |
+| Divided, on 32 cores | 14.2, 14.1, 11.2 | 2.1 to 2.7 |
+
+So five shards gain four to six times, and cores beyond eight add little. I did not trace why. The conductor switches all 200,000 sensors on alone, which weighs in so short a run, and each window waits for the slowest of ten replicas.
 
 ## On one core: a miss
 
-One core still runs at 1.9 times real time. Beside the last commit with one part, on one core, a run takes 66.0 s against 64.8. Parts cost 5% at first, for the borders and the copied messages.
+One core still runs at about twice real time: 1.7 to 2.5 in three runs, where one part had 2.2 to 2.3 with less running beside it. Beside the last commit with one part, on one core, a run takes 66.0 s against 64.8. Parts cost 5% at first, for the borders and the copied messages. A small network takes 1 to 2% longer than it did.
 
 | Share of 68 s | % |
 |---|--:|
@@ -108,9 +123,18 @@ No function has over 3%. Most samples are on the first touch of some sensor, lin
 
 `levee campaign --divided` plays each seed in parts of one or two subregions. Seeds 1 to 50 passed.
 
+The campaign, whose networks are one part, caught all 45 planted bugs. One of them, `a-late-leader-is-followed`, had not compiled for some time, and was mended first. In parts, the campaign was given 22 of them to the end, and caught each: all those about labels, the watermark, streams, clocks and syncs, and at least one about links. There was no time for the rest.
+
 `TestASeedGivesTheSameRunOnAnyNumberOfCores` plays four small networks in parts, with gateways, standbys, backhauls, CPU budgets, attackers, growth, a rekey and damaged disks. It compares all truth, answers, streams and alarms on one core, on two, and with a goroutine for each part. CI runs it with the race detector too.
 That last mode is for the detector, which cannot see what two parts share while one goroutine plays both. When a stream was made to read another part's clock, which was the prototype's race, it gave 39 reports. Two rarer slips that were planted with it gave none: the detector sees only accesses that meet in one window.
 
 ### What the comparison found
 
 Seed 34 differed between the old simulator and the new. It then differed between two runs of the old one, about one time in five. An alarm's `weights` were a Go map, which CBOR wrote in any order. That changed the hash of the office batch, and from there the run. Weights are now written in order.
+
+## Two campaign seeds that had not been traced
+
+- **41000029 was the simulator's fault, and the checker's.** A control process passes a wide query to a gateway of its own site, but the simulator took every gateway in turn. The checker did not know where a gateway stands, so it blamed the sound site for the answers of one behind the poor link. Now only the answers that the sound site's own processes take are held to that rule, as was always so for control processes.
+- **271 of `--takeover`, in a shrunk form, was a standby's.** Once the replicas were back it read no history, and fetched a newly sealed segment only after a window had become `unavailable` for want of it. It now fetches any that bears on the last ten minutes. That needs a `seal_after` of less than that.
+
+[Seed 930299](short-of-cpu.md#what-stands-in-the-way) is a limit of capacity, and still fails.
