@@ -221,3 +221,17 @@ func (s *Sensor) endSilence(now roster.Time) {
 	s.setbacks = nil
 	s.quickenBacklog(now)
 }
+
+// prolongRest must be called when a backup has logged a pack that no node had, since the neighbours may have such readings too.
+// The rest is no longer than the backlog is old. A short outage leaves little to make way for, and a resting reading
+// is in no answer if the primary that noted it has restarted before writing it, or has lost its disk.
+func (s *Sensor) prolongRest(now roster.Time) {
+	var age time.Duration
+	for q := range s.flash.Queues() {
+		for oldest := range q.Oldest() {
+			age = max(age, now.Sub(s.plan.TimeOf(roster.Slot{Sensor: s.id, Period: oldest.Period})))
+			break
+		}
+	}
+	s.restUntil = max(s.restUntil, now.Add(min(longestRest, age)))
+}

@@ -195,7 +195,7 @@ func (s *Sensor) settle(now roster.Time, e *entry, sent sending, custody bool) {
 		s.shelve(now, e)
 		e.testPrimary(now)
 		if e.from != nil && e.from.Standing == flash.Unlogged {
-			s.restUntil = now.Add(longestRest)
+			s.prolongRest(now)
 		}
 		return
 	}

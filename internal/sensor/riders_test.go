@@ -36,7 +36,7 @@ func newAlone(t *testing.T, kept ...flash.Reading) *alone {
 	a := &alone{plan: plan, chip: flash.NewMemory(flash.Size), value: ordinary, now: plan.PeriodStart(100)}
 	backlog := flash.Open(a.chip)
 	for _, r := range kept {
-		backlog.Add(r)
+		backlog.Mark(backlog.Add(r), r.Marks)
 	}
 	a.Sensor = sensor.New(plan, loner, keys.Authority{}.Sensor(plan, loner), &a.bench, a, a.chip, 1)
 	a.Wake(a.now)
