@@ -93,4 +93,13 @@ The thief restored that backup, rotated the operator's token, moved a replica to
 
 On a loaded machine three of the tests once never saw every reading. Their restarts had taken 3 to 5 s, with a period of 2 s, and a resumed sensor took only its last slot. With the sensors' start held back by 7 s that failed again. They now take every slot that they missed, and with the same delay those tests and the upgrade's pass. A second restart before the sensors are up can still skip slots, and `levee up` says so.
 
-One run with that delay lacked one reading for good, as `lost-in-transit`. It was taken 77 s after the replacement, about when the test rekeys its primary and restarts a backup. The cause is not known.
+One run with that delay still lacked one reading after two minutes, as `lost-in-transit`. The same faults make one [late in the simulator](bugs/six-minutes-rest-after-a-short-outage.md), with no replacement.
+
+## A second reading
+
+A model that had not written the code read it afterwards, and found two faults in how the changes between the reading and the restart are signed again. `TestOnlyChangesUnderTheRootJustReplacedAreAdoptedAndThoseAreListed` has both.
+
+| Fault | Now |
+|---|---|
+| They were taken under any former signer. A machine that had missed one replacement restarts with the others in the next, so the new root signed whatever its thief had ordered there | Only the signer that has just been replaced counts. The rest are left out and listed |
+| They were kept in silence, though the thief's tokens are good until the restart, which a killed command can put off for long | The command lists them |

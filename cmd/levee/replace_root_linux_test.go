@@ -371,12 +371,14 @@ func TestAReplacementSurvivesACrashAtEachStepAndAnotherFromAnOlderDirectory(t *t
 	exists := func(path ...string) func() bool {
 		return func() bool { _, err := os.Stat(filepath.Join(path...)); return err == nil }
 	}
+	var said string
 	killOnce := func(reached func() bool) {
 		c := begin(t, "replace-root", "--master-key", master, "--dir", s.dir)
 		for !reached() && alive(c.Process.Pid) {
 			time.Sleep(time.Millisecond)
 		}
 		c.end(syscall.SIGKILL)
+		said += c.output.String()
 	}
 	killOnce(func() bool { return exists(s.dir, "new-root.json")() || exists(s.dir, "replacing-root.json")() })
 
@@ -386,7 +388,7 @@ func TestAReplacementSurvivesACrashAtEachStepAndAnotherFromAnOlderDirectory(t *t
 	old.untilDone("rules", "apply", rules, "--dir", older)
 	killOnce(exists(s.shares["c"], "new-share.json"))
 	killOnce(exists(s.shares["c"], "root-taken.json"))
-	s.replaceRoot(0, master)
+	requireSays(t, said+s.replaceRoot(0, master), "while the root was being replaced", "danger rules (2), by operator")
 	requireSays(t, levee(t, 0, "rules", "--dir", s.dir), "meanwhile")
 	s.requireEveryReading(before.answer)
 	s.untilDone("note", "between the two", "--dir", s.dir)

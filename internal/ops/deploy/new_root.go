@@ -154,19 +154,15 @@ func (i issuer) newShare(u Update) NewShare {
 	return NewShare{Update: u, Signers: i.public.Signers(), Revisions: i.book.State().IDs()}
 }
 
-// adoptLeftOut signs again those of some revisions that the control center made under a former signer.
+// signLeftOut signs again those of some revisions that the control center made under the signer that has just been replaced.
+// Those under an earlier one are from a machine that had been left behind, and may be its thief's.
 // The old root's own are never taken, since they may be at odds with the keys that the machines now have.
-func (r *Root) adoptLeftOut(leftOut []revision.Signed) error {
+func (r *Root) signLeftOut(leftOut []revision.Signed) ([]revision.Signed, error) {
 	key, err := r.key() // a control process takes no other's revisions from the root's pass
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, former := range r.issuer.authority.Former {
-		made := revision.Signers{Authority: former, RootNumber: r.State().RootNumber - 1}.StateOf(leftOut)
-		again, err := made.SignedAgain(key, key, r.State().Era)
-		if err := errors.Join(err, r.Learn(again)); err != nil {
-			return err
-		}
-	}
-	return nil
+	former := r.issuer.authority.Former
+	last := revision.Signers{Authority: former[len(former)-1], RootNumber: r.State().RootNumber - 1}
+	return last.StateOf(leftOut).SignedAgain(key, key, r.State().Era)
 }

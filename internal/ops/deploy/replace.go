@@ -280,7 +280,7 @@ func (c *RootChange) settleArrived(ctx context.Context) (err error) {
 		}
 	}
 	if prompt != nil {
-		if c.network, err = c.revise(func(r *Root) error { return r.adoptLeftOut(prompt) }); err != nil {
+		if c.network, err = c.revise(func(r *Root) error { return c.adopt(r, prompt) }); err != nil {
 			return err
 		}
 		if err := c.await(ctx, func() error { return c.publish(ctx) }); err != nil {
@@ -293,6 +293,16 @@ func (c *RootChange) settleArrived(ctx context.Context) (err error) {
 		err = errors.Join(err, c.network.refreshShare(h.Name))
 	}
 	return cmp.Or(err, c.machines.write(c.Dir))
+}
+
+// adopt keeps the changes that were confirmed while the machines waited for their restart. A thief's tokens were still good then, so it lists them.
+func (c *RootChange) adopt(r *Root, leftOut []revision.Signed) error {
+	again, err := r.signLeftOut(leftOut)
+	if err != nil {
+		return err
+	}
+	c.list("These changes were made while the root was being replaced. They stay in force, but for tokens, so undo any that is not yours:", r.State().Lacking(again))
+	return r.Learn(again)
 }
 
 // await repeats a step until it succeeds, for as long as a network may take to start.
