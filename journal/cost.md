@@ -30,7 +30,34 @@ levee up calm --seed 8203 --record --for 55s          # no client: schedstat ove
 | MB for a subregion in `peak`, 80 s after the launch | 13.4 | **11.2** | 11 |
 | Query wait in `calm`, ms: median; p99 | 1.9; 11.5 (10.2 to 12.0) | 2.0; 13.4 (11.2 to 15.3) | 5; 15 |
 
-**All three are missed.** Memory also goes on growing for some minutes, as each store's buffers fill.
+**All three are missed.** Memory also goes on growing as each store's buffers fill: after three minutes it was 12.3 MB, and 0.6.0's 15.2.
+
+### A flooded shard
+
+`levee bench flood --seed 7 --for 40s --set queries=light` ran once at `d62f4346`, on four cores of a busy machine, and was measured from the flood's eleventh minute. No promise broke, and every guard held.
+
+| Cores | Measured | Target |
+|---|--:|--:|
+| Storage | **0.71** | 0.7 |
+| The busier control process; the other | **0.43**; 0.21 | 0.35 |
+| All | 1.91 | 2 |
+
+Earlier runs had 1.0 to 1.17 for storage, but on other cores. Beside the code from before these changes, with 90 subregions and before the change of threads, storage took 15% less and control 9% less.
+The two replicas average 0.32. They share out the nodes by chance at their start, which is the likely reason for the difference, and nothing evens that out. The query wait was 149 ms at p99, against a target of 50, and was not traced. Other work shared the disk.
+
+An earlier try is void, since I ran six further networks on its cores for four minutes. The simulated field fell 9 s behind, and the network had not recovered four minutes after they had gone.
+The checker then found `unavailable` parts that lacked rows which had been shown before, as it does [for a starved ledger](receipts-off-the-lock.md). I did not try whether the earlier code recovers there.
+
+### A million sensors' density
+
+`levee bench peak --seed 8204 --subregions 300 --rate 18 --warmup 20s --for 100s` on two cores is 960,000 sensors and 290 queries a second on 32. The two builds ran once, at the same time, on two cores each of the busy machine.
+
+| | Cores of 2 | GB, scaled to 32 cores | Query wait: median; p99 | Result |
+|---|--:|--:|--:|---|
+| 0.6.0 | 1.78 | 73 | 69 ms; failed | 3% of queries were refused, and the simulator fell 0.5 s behind |
+| `d62f4346` | 1.56 | 59 | 35; 303 ms | No query failed, and every guard held |
+
+So the CPU is there for about a million. The slice has a sixteenth of the syncs, of which the whole needs 10,000 a second. It has no gateways, and its cores share their cache with other work. **The whole has not been run on one machine.**
 
 ## What each change gains by itself
 
