@@ -10,7 +10,7 @@ Encryption is the easy part. The hard part is that it adds a way to lose a netwo
 ## The decision
 
 - **The secret files go into one age file,** sealed in memory to an X25519 key. A short list names the files that stay open, so a file that is added later is sealed unless somebody decides otherwise. The backup's format is 3, which 0.6.0 refuses by number.
-- **The stores stay open,** so pieces are still shared by hash, and the readings outlive the key: `levee salvage --csv`.
+- **The stores stay open,** so pieces are still shared by hash, and the readings outlive the key: `levee salvage --csv`. That at first left out instruments' readings, and did not say so. It now reads them from the control store's table, which has each once and in order, where the office log has posts and packs that overlap. They go in several files, since a post is bounded and is taken whole or not at all.
 - **The backup reads its secrets back** with the public half alone. It notes the file's own key as age wraps it, and decrypts what is on the disk with that. Only the wrapping goes unchecked, and `levee recovery-key confirm` checks that the operator's copy belongs to the public half.
 - **The private half begins in two places:** the directory, which has every secret anyway, and the user's configuration folder. Whoever restores often deletes the broken directory first, to make room.
 - **`init` and `upgrade` ask for a copy elsewhere,** since somebody is at the terminal then. Every backup and `levee status` ask again until the copy has been read back from another disk, or pasted. That removes the spare, so from then on a rehearsal proves the copy that a disaster would need.

@@ -31,8 +31,10 @@ and a control store's kept answers into the directory FILE.kept.
 Stop 'levee up' there first. This needs only DIR, and changes nothing in it.
 'levee import' gives FILE to the restored network.
 
-With --csv, DIR is a backup, and FILE gets its readings as a table. That needs no
-recovery key, but room beside FILE for one shard's store.
+With --csv, DIR is a backup, and FILE gets its sensors' readings as a table. The
+directory FILE.instruments gets its instruments and their readings, for 'levee
+instruments apply' and 'post'. That needs no recovery key, but room beside FILE
+for one shard's store.
 
 Exit status: 0 all read, 3 written without what a damaged store hides, 1 error, 2 usage.`,
 		Example: "  levee salvage /var/lib/levee --out east-2.salvage\n  levee salvage /mnt/backups/monday --csv readings.csv",

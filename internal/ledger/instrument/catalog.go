@@ -44,6 +44,22 @@ type Catalog struct {
 	All         []*Declared
 	byName      map[string]*Declared
 	bySubregion map[int][]*Declared
+	// ever has the last declaration for each set of readings, even if it has been removed.
+	ever map[placedKey]*Declared
+}
+
+type placedKey struct {
+	subregion int
+	key       Key
+}
+
+// Keyed returns the instrument whose readings a subregion keeps under a key, and whether it is still in force. That is nil if none was ever declared.
+func (c *Catalog) Keyed(subregion int, key Key) (in *api.Instrument, inForce bool) {
+	d := c.ever[placedKey{subregion, key}]
+	if d == nil {
+		return nil, false
+	}
+	return &d.Instrument, c.byName[d.Name] == d
 }
 
 // Named returns an instrument, or nil.
@@ -63,7 +79,7 @@ func (c *Catalog) Unknown(name string) error {
 }
 
 func newCatalog(state *revision.State) *Catalog {
-	c := &Catalog{byName: map[string]*Declared{}, bySubregion: map[int][]*Declared{}}
+	c := &Catalog{byName: map[string]*Declared{}, bySubregion: map[int][]*Declared{}, ever: map[placedKey]*Declared{}}
 	for action, packed := range state.InstrumentEdits() {
 		var e Edit
 		if err := json.NewDecoder(flate.NewReader(bytes.NewReader(packed))).Decode(&e); err != nil {
@@ -73,7 +89,8 @@ func newCatalog(state *revision.State) *Catalog {
 			delete(c.byName, name)
 		}
 		for _, in := range e.Declare {
-			c.byName[in.Name] = &Declared{Instrument: in, Key: KeyOf(&in), Since: action.At}
+			d := &Declared{Instrument: in, Key: KeyOf(&in), Since: action.At}
+			c.byName[in.Name], c.ever[placedKey{in.Subregion, d.Key}] = d, d
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.byName)) {

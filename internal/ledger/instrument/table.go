@@ -113,3 +113,15 @@ func (t Table) Scan(k Key, first, last int64, visit func(Reading) bool) {
 		return true
 	})
 }
+
+// EveryBlock visits all the readings in a store, by subregion, instrument and time. A block is only good until visit returns.
+func EveryBlock(scan disk.Scanner, visit func(subregion int, k Key, block []Reading)) error {
+	end := []byte(blocksPrefix)
+	end[len(end)-1]++
+	var block []Reading
+	return scan([]byte(blocksPrefix), end, func(key, value []byte) bool {
+		key, block = key[len(blocksPrefix):], Packed(value).AppendTo(block[:0])
+		visit(int(binary.BigEndian.Uint16(key)), Key(binary.BigEndian.Uint64(key[2:])), block)
+		return true
+	})
+}

@@ -9,9 +9,10 @@ import (
 	"slices"
 
 	"example.com/levee/internal/ops/deploy"
+	"example.com/levee/internal/proto/revision"
 )
 
-// Stores is what anybody can read of a backup: its readings and kept answers. It needs no key.
+// Stores is what anybody can read of a backup: its readings, instruments and kept answers. It needs no key.
 type Stores struct {
 	*Contents
 	// Directory has the plan, but perhaps none of its secrets.
@@ -31,6 +32,17 @@ func OpenStores(path string) (*Stores, error) {
 	}
 	contents.findLacking(plan.Plan)
 	return &Stores{Contents: contents, Directory: plan, path: path}, nil
+}
+
+// Revisions returns what was in force, with no signature checked. If their file is damaged, it returns that too, and a state with nothing in it.
+func (s *Stores) Revisions() (*revision.State, error) {
+	var kept []revision.Signed
+	damage := s.checkFile(s.path, deploy.BackupRevisionsFile)
+	if damage == nil {
+		kept = deploy.KeptRevisions(s.Directory.Path)
+	}
+	state, err := revision.Unchecked(kept)
+	return state, errors.Join(damage, err)
 }
 
 // Read makes a shard's store in a new folder under scratch, for as long as use takes.

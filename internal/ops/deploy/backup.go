@@ -14,6 +14,9 @@ import (
 	"example.com/levee/internal/proto/message"
 )
 
+// BackupRevisionsFile is where a backup has the network's revisions, if there are any.
+const BackupRevisionsFile = BackupPlanDir + "/" + revisionsFile
+
 // BackupDir returns where a process puts the copy of its store that it is sending.
 func (d *Directory) BackupDir(who message.Addr) string {
 	return pebbledisk.Near(d.DataDir(who), outgoingDir)

@@ -121,6 +121,19 @@ func (k Signers) open(s Signed) (e entry, err error) {
 	return e, nil
 }
 
+// Unchecked returns what some revisions put in force, for a reader of a backup who has not the root's key. It checks no
+// signature, so nothing may be obeyed on its word. The Authority's signatures are shorter than the root's, which tells them apart.
+func Unchecked(kept []Signed) (*State, error) {
+	entries := make([]entry, len(kept))
+	for i, s := range kept {
+		entries[i] = entry{signed: s, id: idOf(s), byAuthority: len(s.Signature) == ed25519.SignatureSize}
+		if err := codec.Decode(s.Body, &entries[i].Revision); err != nil {
+			return newState(nil), err
+		}
+	}
+	return newState(entries), nil
+}
+
 // entry is a revision whose signature has been checked.
 type entry struct {
 	Revision

@@ -1,6 +1,6 @@
 // Package salvage brings the readings on a lost network's disks into the restored one. They are written
 // to a file, which needs no key. A control process then sifts out those that prove themselves.
-// Where the network's keys are lost, a Table has the readings of its backup instead.
+// Where the network's keys are lost, a Table has the sensors' readings of its backup instead.
 //
 // # Why a genuine reading goes to the CSV file
 //
