@@ -103,3 +103,18 @@ func TestAStepThatNoCalendarHasIsRefusedWithItsCause(t *testing.T) {
 		}
 	}
 }
+
+func TestASeriesOfTheFutureNamesTheStepThatWasAskedFor(t *testing.T) {
+	plan, err := roster.NewPlan(roster.DefaultConfig(roster.TimeOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)), 2))
+	if err != nil {
+		t.Fatal(err)
+	}
+	from := plan.Start.Add(59 * api.Day)
+	s := query.SeriesOf(plan, query.Query{Values: roster.AllValues, Subregions: []int{0}, From: from, To: from.Add(743 * time.Hour), Watermark: plan.Start.Add(api.Day)})
+	if err := s.Divide(plan, api.SeriesQuery{Step: api.Day, Zone: "Europe/Amsterdam"}); err != nil {
+		t.Fatal(err)
+	}
+	if a := s.Answer(plan, nil); a.Step != "1d" || a.StepSeconds != api.Day.Seconds() || s.Steps(plan) != 1 {
+		t.Errorf("it has %d steps of %q, or %v s", s.Steps(plan), a.Step, a.StepSeconds)
+	}
+}

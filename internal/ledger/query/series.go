@@ -47,6 +47,9 @@ func SeriesOf(plan *roster.Plan, q Query) Series {
 func (s *Series) Divide(plan *roster.Plan, asked api.SeriesQuery) error {
 	s.zone = asked.Zone
 	if !s.NarrowToAccounted(plan) {
+		if asked.Zone != "" {
+			s.length, s.step = usualLength(asked), asked.StepText()
+		}
 		return nil
 	}
 	if asked.Zone != "" {
@@ -109,7 +112,7 @@ func (s *Series) Answer(plan *roster.Plan, trends []api.Trend) *api.Series {
 	a := &api.Series{Watermark: s.Watermark.Stamp(), From: s.From.Stamp(), To: s.To.Stamp(), Started: plan.Start.Stamp(), Network: plan.ID(),
 		StepSeconds: cmp.Or(s.length, time.Duration(s.Stepping.Periods)*plan.Period).Seconds(), Step: s.step, Zone: s.zone,
 		Subregions: trends, Query: s.Question(s.Stepping.Normal)}
-	if s.Stepping.Periods >= plan.End() {
+	if s.Stepping.Periods >= plan.End() && s.step == "" {
 		a.StepSeconds = s.To.Sub(s.From).Seconds()
 	}
 	for i := range trends {
