@@ -423,7 +423,7 @@ paths:
         - name: rules
           in: query
           required: true
-          description: "The whole list in JSON, as `/v1/rules/apply` takes it. `[]` stands for the default rules."
+          description: "The whole list in JSON, as `/v1/rules/apply` takes it, or a reply of `/v1/rules`, of which only `rules` counts. `[]` stands for the default rules."
           example: '[{"above": 90, "share": 0.05, "count": 20}]'
           schema: {type: string}
         - $ref: "#/components/parameters/subregions"

@@ -1,12 +1,12 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 )
 
 // The limits on a trial of rules.
@@ -45,18 +45,33 @@ func ParseTrialQuery(v url.Values) (q TrialQuery, _ error) {
 	if err := checkNames(v, "a trial takes", TrialParameters); err != nil {
 		return q, err
 	}
-	rules := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix([]byte(v.Get("rules")), []byte("\ufeff"))))
-	rules.DisallowUnknownFields()
-	if err := rules.Decode(&q.Rules); !v.Has("rules") || err == nil && q.Rules == nil {
+	rules, err := decodeTriedRules(v.Get("rules"))
+	if !v.Has("rules") || err == nil && rules == nil {
 		return q, errors.New("rules is missing: give the whole list as JSON, or [] for the default rules")
-	} else if err != nil || rules.More() {
-		return q, fmt.Errorf("rules must be one list in JSON, as /v1/rules gives it: %w", cmp.Or(err, errors.New("more follows it")))
+	} else if err != nil {
+		return q, fmt.Errorf("rules must be one list in JSON, by itself or as /v1/rules gives it: %w", err)
 	}
 	place := without(v, "rules")
 	place.Set("kind", "pressure") // the rules say which kinds count
 	asked, err := ParseQuery(place)
-	q.Subregions, q.Window = asked.Subregions, Window{asked.Last, asked.From, asked.To}
+	q.Rules, q.Subregions, q.Window = rules, asked.Subregions, Window{asked.Last, asked.From, asked.To}
 	return q, err
+}
+
+// decodeTriedRules takes a list, or a reply of /v1/rules, of which only the list counts.
+func decodeTriedRules(text string) ([]Rule, error) {
+	text = strings.TrimSpace(strings.TrimPrefix(text, "\ufeff"))
+	var reply Rules
+	var into any = &reply.Rules
+	if strings.HasPrefix(text, "{") {
+		into = &reply
+	}
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil || decoder.More() {
+		return nil, cmp.Or(err, errors.New("more follows it"))
+	}
+	return reply.Rules, nil
 }
 
 // Trial is the reply of /v1/rules/trial. The rules are judged by all that has arrived since, as if it had come on time.

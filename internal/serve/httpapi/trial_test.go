@@ -86,12 +86,26 @@ func TestATrialOfATimeWithNoReadingsIsUnavailableAtOnce(t *testing.T) {
 	}
 }
 
+func TestATrialTakesTheRulesAsTheyAreListed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, settled)
+	if resp, body := w.request(http.MethodPost, "/v1/rules/apply", operatorToken, `{"rules": [{"name": "soaked", "above": 95}]}`); resp.StatusCode != http.StatusOK {
+		t.Fatalf("%s %s", resp.Status, body)
+	}
+	_, listed := w.request(http.MethodGet, "/v1/rules", viewerToken, "")
+	resp, body := w.request(http.MethodGet, "/v1/rules/trial?last=1h&rules="+url.QueryEscape("\n"+listed), viewerToken, "")
+	if resp.StatusCode != http.StatusOK || !strings.Contains(body, `"soaked"`) {
+		t.Errorf("%s: %s %s", listed, resp.Status, body)
+	}
+}
+
 func TestABadTrialIsRefusedWithTheCause(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, settled)
 	for rules, cause := range map[string]string{
 		"":                                   "one list in JSON",
 		"null":                               "rules is missing",
+		"{}":                                 "rules is missing",
 		"[] []":                              "more follows it",
 		`{"above": 80}`:                      "one list in JSON",
 		`[{"abvoe": 80}]`:                    "abvoe",
