@@ -56,7 +56,7 @@ The benchmarks have no notes and no backlog, so they do not show the last two ch
 | The lock is held | All the time | 0.65 to 0.69 |
 | Cores | 2.6 | 1.7 to 2.0 |
 
-In that second run the two replicas took 0.94 and 0.78 cores in the flood alone, and 1.39 and 0.91 with the links out.
+In that second run the two replicas took 0.94 and 0.78 cores in the flood alone, and 1.39 and 0.91 with the links out. [Its other figures](flooded-shard-again.md) are void.
 
 **A national answer's rows** came one subregion to a question, three at a time: 1,700 round trips in a row. A question now has about 8,000 rows, and eight are under way.
 Through a gateway, 2.05 million rows of four shards then took 0.26 to 0.49 s on one machine. That has not run on many.
@@ -82,4 +82,4 @@ The tests of [the last entry](gaps-in-an-outage.md) now make up tables in the pl
 | A count or a round still passes over every gap | 20 to 40 ns each | It is now less than the rows and probes of the same query |
 | Garbage as links return | 120 to 150 MB a second, and a fifth of the process | Every stream names each of its gaps as gone. The format demands that |
 | Some streams still get lists | | Those with a `sensors` list or a window of over an hour, and every note of the logs |
-| Time to surface as the water returns | 24 s, once, among a million sensors | Not reproduced. In the simulator that minute is like any other, so it is no matter of the radio or the protocol |
+| Time to surface as the water returns | 24 s, once, among a million sensors | Not reproduced. In a simulation of 24 subregions that minute was like any other. It was not tried on real processes |
