@@ -8,7 +8,7 @@ This follows [the first table](time-in-a-flood.md), after [gaps came to cost onc
 levee bench surge --seed 30731 --require-guards --for 25m --set surge.flooded=1 --set surge.least_alarming=0.95 --set surge.ebbs=false
 ```
 
-That is 40,000 sensors with 95% of pressures alarming, 11 slow nodes, the crowd, and 50 links out for three minutes. It ran once, at `f1f24775`, on 9 cores. We gave the field two of those.
+That is 40,000 sensors with 95% of pressures alarming, 11 slow nodes, the crowd, and 50 links out for three minutes. It ran once on 9 cores, at `c6d525d1` with two small changes that landed just after: to the sorting in `latest`, and to a stream's buffer. We gave the field two of those.
 
 **The run is void.** The simulator was 60 ms behind at p99, but it was short of CPU for 43 s and held resends back. So its times do not count, and two cores were too few.
 No promise broke in 181,163 answers, 93,674 labels and 7.8 billion rows, and the nine other guards held. The check took 12 minutes, on 1.3 cores.
@@ -27,7 +27,7 @@ The 105 streams broke 187 times, and went without a label 51 times, for up to 11
 
 ## Overloads
 
-Forty subregions at 50%, with each replica held to a share of a core, at `15cb2ee8` for the pauses and `f1f24775` for the rest. A client asks each second about the last 6 s. It is well if nine parts in ten are available, and alarming rows are prompt.
+Forty subregions at 50%, with each replica held to a share of a core, at `15cb2ee8` for the pauses and `c6d525d1` for the rest. A client asks each second about the last 6 s. It is well if nine parts in ten are available, and alarming rows are prompt.
 
 | Fault | Share of a core | Well after |
 |---|--:|---|

@@ -48,7 +48,7 @@ It replaced the lists of carried digests, the packed sheets of finished gaps, an
 Those gains are the tables', sheets' and totals' together, since none works without the others. About half of what is left goes on rows, and the rest is 20 to 40 ns for each gap.
 The benchmarks have no notes and no backlog, so they do not show the last two changes. These profiles do. They are from different machines, and the first had a harsher return, so read them as shares and not as a ratio.
 
-| As 50 links return, for 15 s | `89591982`, on a machine of its own | `f1f24775`, on 7 shared cores |
+| As 50 links return, for 15 s | `89591982`, on a machine of its own | `c6d525d1`, on 7 shared cores |
 |---|--:|--:|
 | Feeds reading their news | 15% | 1.8% |
 | Searching for notes' places | 13% | 1.7% |
