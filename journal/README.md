@@ -471,6 +471,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 | [Many alarming readings stay inside a wide power cut](bugs/far-readings-stay-in-a-power-cut.md) | Partly fixed: new and worse bands go first |
 | [More ordinary readings miss the watermark in a flood](bugs/ordinary-readings-put-off-in-a-flood.md) | Open |
 | [Readings behind a dead end node come long after an outage](bugs/stragglers-behind-a-dead-end-node.md) | Two endless waits are fixed. The lateness is open |
+| [A reading rested for six minutes after an outage of ten seconds](bugs/six-minutes-rest-after-a-short-outage.md) | Fixed |
 | [Readings come late behind a thin place](packs.md) | Open |
 | [Readings come late with the two outermost nodes dead](crowded-detours.md#what-is-left) | Open |
 | [An honest flood raised a misbehaviour alarm in an outage](bugs/honest-flood-accused-in-an-outage.md) | Likely cause fixed |
@@ -788,7 +789,9 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Tests that 0.7.0 replaced, read a second time](replaced-tests-0.7.0.md)
 - [Where the time goes: the surge again](surge-again.md)
 - [Staff in a crowd](crowd.md)
-- [Gaps are worked out once](gaps-once.md)
+- [A gap costs once](gaps-once.md)
+- [A flooded shard, measured again](flooded-shard-again.md)
+- [What a subregion costs](cost.md)
 - [The nation's stream](national-streams.md)
 - [Wide reads in a surge](wide-reads.md)
 - [Splitting httpapi](splitting-httpapi.md)
