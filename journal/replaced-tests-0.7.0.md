@@ -92,3 +92,38 @@ No test now holds that a crowd's 1,000 reads leave a shard's link free for those
 
 The recorder's rules that changed with its drills of gateways and standbys were read by someone else too, up to those of `judging/record.py`. Each excuse needs a fault that the design now covers in another way: a standby that may serve, or every gateway or replica being out.
 One is a loss: nothing now checks that a report names the ten seconds before a standby wakes.
+
+## The last part: calm cells, shared gaps, streams and instruments
+
+A third model, which wrote none of it, read every change to an existing test, checker rule, drill, plant and promise since `89591982`, and compared the lists of tests' names.
+It found no lost reading, wrong answer or missed flood.
+
+| Change | Verdict |
+|---|---|
+| `TestAnAlarmHasTheLatestWeightsAndProofWeighsOne` | **Deleted by mistake:** a new test took its file. It is back, and passes |
+| The streams' tests, now against a stand-in host | **Two checks were lost:** that a failed round gives its seat back, and which shard was slow. Both are back, on a real server. The rest are the same, or have a counterpart there |
+| The checker excuses what a gateway of a poor site answers | Sound, as for its control processes. In five simulations, all 450 of those `unavailable` answers met the real server's condition for `Levee-Degraded`, so clients would leave. No test holds that |
+| P23 excepts the labels of a national stream | Weaker in its letter. Such a stream used to get no label at all, and `unavailable` claims nothing |
+| P479: every 5 s in a wide flood | Weaker, and narrow. Only a rule that can open no cell waits, and steps had that turn already. A graver rule is tested to ask at once |
+| The test of 3,200 subregions in events of under 20 KB | Stricter than the script that it replaces, which allowed 100 KiB. That wanted one alarm for the whole levee, which blocks gave up |
+| The drill `clock-alone` has a district for each flood | The old drill was wrong. Without districts the second flood joins the first alarm, so no `opened` can come. Played so once more, it was posted as `spread` 84 s after the water came, within P441. No drill has such a paced post under a wrong clock |
+| The drill `flapping` expects a lone `closed` | **Loosened,** as a known issue with a test. It takes a receiver that is down, and the loss of every control disk |
+| The recorder's other excuses, and three of its doctors | Narrow: an alarm that was over before there was a webhook, either secret while the root is replaced, and spoilings that the truth cannot show |
+| The ledger's views, sheets and carried digests | As strict. The comparison with a filter moved to `TestViewsAndSheetsChangeNoGap…`, and places are now held against a search of every page |
+| Three known issues that became tests; the end node's seeds; the random stories of danger; the checker's dropped alarms | Stricter. No other seed or limit changed, but that CI gives a package 30 minutes for 10 |
+
+### Two tests that passed by luck
+
+`TestReadingsThatAnAttackerDropsCountByTheirBand` passed on one seed of twelve. **The product was right on all twelve:** the alarm opened within a second of when it does with no attacker, and called for action.
+The dropped rows come through a neighbour, so the story never happened. The test now has three seeds, bounds the alarm's time and level, and adds backups that collude, which leave nothing but bands. It fails if bands do not count.
+
+`TestADetourDrownsNobody/too_heavy` is quiet on only **44 of 96 seeds,** and on 49 at `89591982`. On the others the detour fails, and living sensors raise a silence alarm, which is a known issue.
+Every such alarm closed after the repair, and the flood's alarm stood on all 72 seeds where that was looked at. But **on seed 25 the alarm says that four sensors "stopped reporting", and none had.** That is a new known issue.
+The old test stays, and `TestADetourThatFailsCallsNobodyDrownedAndHidesNoFlood` holds the rest on four more seeds.
+
+### Fresh seeds and plants
+
+The changed random tests of the ledger and of danger passed on 40 to 2,000 fresh seeds each. Of 72 runs of the stories of a danger that asks again, on eight fresh seeds, one asked once too often and none too late.
+Every plant compiles, but for one that has been mended since. The two whose quotes changed for new code, and the two new ones of the ledger, were played and caught.
+
+**Not read:** the bodies of most new tests. A search showed only that each asserts something.

@@ -11,6 +11,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
+	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/truth"
@@ -201,6 +202,18 @@ func TestADetourThatFailsCallsNobodyDrownedAndHidesNoFlood(t *testing.T) {
 			}
 		})
 	}
+}
+
+// One seed in about a hundred shows it. If a change moves the draws, look for another before you call it gone.
+func TestKnownIssueTheLivingBesideADetourThatFailsAreSaidToHaveStopped(t *testing.T) {
+	t.Parallel()
+	sc := detourScenario(t, 400, "{what: power-loss, who: storage 0, at: 1m, for: 7m}")
+	sc.Seed = 25
+	result, err := sim.Run(t.Context(), sc, sim.Options{For: 7 * time.Minute, CopyRate: -1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	known.IssueIf(t, strings.Contains(result.Details(), "stopped reporting"), "an alarm says that sensors have stopped, and none has")
 }
 
 // A node that is only cut off still takes its sensors' digests, so those whose reports miss the detour leave no trace.
