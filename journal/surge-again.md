@@ -101,7 +101,7 @@ Neither fix has run at this size.
 
 | Found | How | Changed |
 |---|---|---|
-| **After one overload, a process refused new streams for good.** Rounds come in bursts of ten times their average, and the shedder's limit could rise only to twice that average. So some were always held back, which counts as a shortage. Seven of one shard's 17 recorded streams broke and never came back. One was the district's stream of everything alarming, which lacked 222,000 readings | The process showed `levee_shedding` at each of four looks, with a core idle, and had refused 2,660 streams by minute 11. Streams used to move to other shards then, which hid it. Keeping them at home made it a loss | The limit can rise to twice the largest recent burst. A test of the shedder fails without that. Two tries to bring the fault about on one machine's processes failed, with the old code too |
+| **After one overload, a process refused new streams for good.** Rounds come in bursts of ten times their average, and the shedder's limit could rise only to twice that average. So some were always held back, which counts as a shortage. Seven of one shard's 17 recorded streams broke and never came back. One was the district's stream of everything alarming, which lacked 222,000 readings | The process showed `levee_shedding` at each of four looks, with a core idle, and had refused 2,660 streams by minute 11. Streams used to move to other shards then, which hid it. Keeping them at home made it a loss | The limit can rise to twice the largest recent burst. On one machine, with 62 distinct streams and 20 s of pauses, the old code still refused 40 s later, and the new took a stream within 10 s. Three earlier tries showed nothing, since all their streams shared one query |
 | A stream kept every event that it had sent. That process held 750 MB of them, and a gateway 500 | Garbage collection was a quarter of its CPU. It came in when streams moved to their own package | A reader lets go of its first chunk |
 
 ### What stands in the way
