@@ -98,6 +98,9 @@ def tokens(rec: Record) -> None:
             tried.setdefault(words[3], e["s"])
             if e.get("status") == 200:
                 revoked[words[3]] = e
+    # A new root ends every token, also one that is added while its command runs.
+    for began, ended in rec.new_roots[:1]:
+        tried |= {name: min(tried.get(name, began), began) for name, e in added.items() if e["s"] < ended}
 
     def told(change: Json, e: Json) -> bool:
         """Whether the process was told, or has since shown, by an available answer, that it reaches other processes."""

@@ -284,12 +284,13 @@ def answer(rec: Record, e: Json, q: Query, a: Json, asked: int | None = None) ->
 
 def no_stale_gaps(rec: Record, e: Json, p: Json, gaps: list[Json]) -> None:
     """A part that is vouched for lists no slot whose reading it had stored before, whether or not its value is in range."""
-    truth = rec.truth
-    for g in (g for g in gaps if g["sensor"] not in rec.orders and not truth.captured and not rec.binding):
-        for key in ((g["sensor"], t) for t in range(ms(g["from"]), ms(g["to"]) + 1, rec.period)):
-            acked = truth.acked.get(key, INF)
-            stale = acked < e["s"] and truth.read[key][2] == p["subregion"] and not rec.forgotten(acked, e["s"])
-            rec.must("P4", "a stored reading is no gap", not stale, lambda: "%s: %s, acknowledged at %s" % (rec.at(e), g, rec.clock(acked)))
+    truth, sent = rec.truth, e["s"]
+    if truth.captured or rec.binding or not gaps:
+        return
+    slots = ((g["sensor"], t) for g in gaps if g["sensor"] not in rec.orders for t in range(ms(g["from"]), ms(g["to"]) + 1, rec.period))
+    stored = (key for key in slots if truth.acked.get(key, INF) < sent and truth.read[key][2] == p["subregion"])
+    stale = [(sensor, rec.clock(t)) for sensor, t in stored if not rec.forgotten(truth.acked[sensor, t], sent)]
+    rec.must("P4", "a stored reading is no gap", not stale, lambda: "%s: part %d lists %s" % (rec.at(e), p["subregion"], stale[:3]))
 
 
 def two_versions(rec: Record, e: Json, q: Query, p: Json, key: Slot, true: bool, second: bool, gap: bool) -> None:
