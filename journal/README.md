@@ -805,6 +805,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Trying rules on the past](trying-rules.md)
 - [A river for the simulator](river.md)
 - [Instruments' readings go in the office log](instruments.md)
+- [Checking instruments, shared gaps, shared probes and a new root](promise-check-instruments.md)
 
 ## Measurements and the code's shape
 

@@ -127,3 +127,5 @@ The changed random tests of the ledger and of danger passed on 40 to 2,000 fresh
 Every plant compiles, but for one that has been mended since. The two whose quotes changed for new code, and the two new ones of the ledger, were played and caught.
 
 **Not read:** the bodies of most new tests. A search showed only that each asserts something.
+
+Two late changes had another reader. The new `TestReadingsThatAnAttackerDropsCountByTheirBand` is stricter than the old. The recorder's P62 now excuses tokens that a new root has ended, which is what that command promises.
