@@ -113,3 +113,14 @@ Neither fix has run at this size.
 | The crowd | Storage machines' queues grow fourfold, and the crowd gives way only for control's cores | Gather the crowd's probes too |
 | 14 s while links were out | 17 breaks in five national streams. Gateways then held up to 5 GB | Run it again without the leak |
 | The next limit, and five million sensors | Not tried | |
+
+## On cellular links
+
+`levee bench surge --subregions 80 --set shard_size=20 --set backhaul=cellular --set surge.height=8m --seed 30305` ran once at `b5941f17`, on six cores of one machine, and was valid. An earlier try was starved, and void. No promise broke in either.
+
+| | Measured |
+|---|---|
+| The lost shard, of 20 subregions | Ten minutes answered after 19 s. The check counted no alarming reading in its first minute |
+| Time to surface by stream | 1.1 s at p99, 2.9 s in the worst district and minute, and 3.3 s for the worst reading |
+| The staff's wait, typical and p99 | 205; 393 ms, and 212; 408 in the crowd. None failed |
+| Guards | One was missed: all 93 listings of a naturally lost reading were `undetermined`. The run at full size missed the same one, and neither is traced |
