@@ -10,6 +10,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/alarm/cell"
 	"example.com/levee/internal/shard/view"
 )
 
@@ -31,6 +32,9 @@ type trouble struct {
 	km           float64
 	// renewed says that a reading which shows it has just come.
 	renewed bool
+	// step and cells say how far a limit is passed. A silence has neither.
+	step  int
+	cells cell.Steps
 }
 
 // raised is the causes that this process has raised of one kind of alarm, and not ended.
@@ -47,7 +51,7 @@ func (d *Desk) report(sub *view.Subregion, kind api.AlarmKind, troubles []troubl
 		}
 	}
 	findings := findingsOf(kind, troubles, func(cause string) bool { return standing[cause] != nil || said[cause] })
-	// A limit has no steps to grow by. So a clear covers only the readings so far, or a river could rise unasked for good.
+	// A clear covers only the readings so far, since a river can stay over its limit for days.
 	for _, t := range troubles {
 		if !t.renewed {
 			continue
@@ -58,6 +62,9 @@ func (d *Desk) report(sub *view.Subregion, kind api.AlarmKind, troubles []troubl
 	}
 	for _, f := range findings {
 		said[f.Cause] = true
+		if open := standing[f.Cause]; open != nil && mayEnd {
+			d.ease(sub, open, f)
+		}
 		d.office.Raise(sub, f)
 	}
 	if !mayEnd {
@@ -104,7 +111,8 @@ func findingsOf(kind api.AlarmKind, troubles []trouble, hasCause func(string) bo
 			}
 			room--
 		}
-		findings = append(findings, alarm.Finding{Kind: kind, Cause: t.name, Reason: t.reason, KM: api.KMRange{From: t.km, To: t.km}})
+		findings = append(findings, alarm.Finding{Kind: kind, Cause: t.name, Reason: t.reason, KM: api.KMRange{From: t.km, To: t.km},
+			Cells: t.cells, Extent: alarm.Extent{Level: t.step}})
 	}
 	if len(rest) == 0 {
 		return findings
@@ -118,5 +126,6 @@ func findingsOf(kind api.AlarmKind, troubles []trouble, hasCause func(string) bo
 	return append(findings, alarm.Finding{Kind: kind, Cause: restCause,
 		Reason: fmt.Sprintf("%d instruments here %s, among them %s. `levee instruments` lists them all.", len(troubles), what, strings.Join(names, ", ")),
 		KM:     api.KMRange{From: slices.MinFunc(rest, byKM).km, To: slices.MaxFunc(rest, byKM).km},
+		Cells:  sharedCells(rest),
 		Extent: alarm.Extent{Level: min(len(rest), mostSteps), Size: len(troubles)}})
 }

@@ -1,6 +1,7 @@
 package posts
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
 	"example.com/levee/internal/ledger/instrument"
+	"example.com/levee/internal/proto/steady"
 	"example.com/levee/internal/shard/clock"
 	"example.com/levee/internal/shard/view"
 )
@@ -32,11 +34,16 @@ type gauge struct {
 	// newest has the readings of the latest time with a value, once loaded is set.
 	newest []instrument.Reading
 	loaded bool
-	// passed is the latest reading beyond a limit that has yet to be reported, or nil, and passedBy how it came.
+	// passed is the worst reading beyond a limit that has yet to be reported, or nil, and passedBy how it came.
 	passed   *instrument.Reading
 	passedBy source
 	// lastBeyond is the latest reading beyond a limit that the process has seen, or the zero Reading.
 	lastBeyond instrument.Reading
+	// crests has the latest reading at each step.
+	crests map[instrument.Excess]instrument.Reading
+	// peak is the last one that passed was, if it was news. It is reported until peakEnds, whatever has come after it.
+	peak     instrument.Reading
+	peakEnds steady.Time
 }
 
 // source says how readings have come to the process.
@@ -89,13 +96,19 @@ func (d *Desk) noteReadings(sub *view.Subregion, key instrument.Key, set []instr
 
 func (g *gauge) note(r instrument.Reading, by source) {
 	if g.Beyond(r.Value) && r.Time() > g.judgedFrom() {
-		if g.passedBy = max(g.passedBy, by); g.passed == nil || r.Second >= g.passed.Second {
+		if g.passedBy = max(g.passedBy, by); g.passed == nil || g.compare(r, *g.passed) >= 0 {
 			g.passed = &r
 		}
 		if r.Second >= g.lastBeyond.Second {
 			g.lastBeyond = r
 		}
+		g.noteCrest(r)
 	}
+}
+
+// compare orders readings beyond a limit by their steps, and then by their times.
+func (g *gauge) compare(a, b instrument.Reading) int {
+	return cmp.Or(cmp.Compare(g.excess(a).Step, g.excess(b).Step), cmp.Compare(a.Second, b.Second))
 }
 
 func (g *gauge) load(table instrument.Table, now api.Time) {
@@ -131,9 +144,10 @@ func (d *Desk) watch(sub *view.Subregion) {
 			}
 			g.load(d.table(sub), now)
 		}
-		state, renewed := instrument.StateOf(&g.Instrument, g.newest, now), g.passed != nil
-		if r := g.toReport(sub.Alarms, state, whole, alarmsRead); r != nil {
-			beyond = append(beyond, g.passing(*r, renewed))
+		state := instrument.StateOf(&g.Instrument, g.newest, now)
+		renewed := g.takePassed(sub.Alarms, d.clock.Steady(), alarmsRead)
+		if shown := g.toReport(sub.Alarms, state, d.clock.Steady(), whole); len(shown) > 0 {
+			beyond = append(beyond, g.passing(shown, renewed))
 		}
 		if state == api.InstrumentOverdue && g.hasHadTime(sub.Alarms, now) {
 			silent = append(silent, g.overdue())
@@ -145,37 +159,48 @@ func (d *Desk) watch(sub *view.Subregion) {
 	}
 }
 
-// toReport returns the reading for which the instrument's limit alarm should stand, or nil.
+// takePassed makes a peak of the worst reading that has come, unless an alarm has told of it. It reports whether there was one.
+func (g *gauge) takePassed(alarms *alarm.Log, now steady.Time, alarmsRead bool) (renewed bool) {
+	if g.passed == nil || g.passedBy == readHere && !alarmsRead {
+		return false
+	}
+	isNews := g.passedBy == postedHere || !g.hasBeenTold(alarms, *g.passed)
+	if isNews && (now >= g.peakEnds || g.compare(*g.passed, g.peak) >= 0) {
+		g.peak, g.peakEnds = *g.passed, now.Add(peakLasts)
+	}
+	g.passed, g.passedBy = nil, readHere
+	return true
+}
+
+// toReport returns the readings for which the instrument's limit alarm should stand.
+func (g *gauge) toReport(alarms *alarm.Log, state api.InstrumentState, now steady.Time, whole bool) (shown []instrument.Reading) {
+	if r := g.standsAt(alarms, state, whole); r != nil {
+		shown = append(shown, g.crestBefore(*r))
+	}
+	if now < g.peakEnds {
+		shown = append(shown, g.peak)
+	}
+	return shown
+}
+
+// standsAt returns the reading by which the instrument is beyond a limit at present, or nil.
 // Halfway through a log an old reading seems the newest, so that counts only if it is fresh, or the log is whole.
-func (g *gauge) toReport(alarms *alarm.Log, state api.InstrumentState, whole, alarmsRead bool) *instrument.Reading {
-	if len(g.newest) > 0 && (state == api.InstrumentBeyond || state == api.InstrumentOverdue && whole) {
+func (g *gauge) standsAt(alarms *alarm.Log, state api.InstrumentState, whole bool) *instrument.Reading {
+	if len(g.newest) == 0 {
+		return nil
+	}
+	if state == api.InstrumentBeyond || state == api.InstrumentOverdue && whole {
 		r := instrument.Worst(&g.Instrument, g.newest)
 		if g.Beyond(r.Value) && (r.Time() > g.judgedFrom() || alarms.Standing(api.InstrumentLimit, g.Name) != nil) {
-			g.passed, g.passedBy = nil, readHere
 			return &r
 		}
 	}
 	// A value that hovers at its limit would open an alarm at every other reading. So it takes two in a row to end one.
 	calmAfter := int64((time.Duration(g.Interval) * 3 / 2).Seconds())
-	if len(g.newest) > 0 && g.newest[0].Second-g.lastBeyond.Second < calmAfter && state != api.InstrumentEnded && alarms.Standing(api.InstrumentLimit, g.Name) != nil {
-		g.passed, g.passedBy = nil, readHere
+	if g.lastBeyond.Second > 0 && g.newest[0].Second-g.lastBeyond.Second < calmAfter && state != api.InstrumentEnded && alarms.Standing(api.InstrumentLimit, g.Name) != nil {
 		return &g.lastBeyond
 	}
-	if g.passed == nil || g.passedBy == readHere && !alarmsRead {
-		return nil
-	}
-	passed, by := g.passed, g.passedBy
-	if g.passed, g.passedBy = nil, readHere; by == readHere && g.hasStoodSince(alarms, passed.Time()) {
-		return nil
-	}
-	return passed
-}
-
-// hasStoodSince reports whether the instrument's limit alarm has stood at any time since a reading was taken.
-func (g *gauge) hasStoodSince(alarms *alarm.Log, taken api.Time) bool {
-	return slices.ContainsFunc(alarms.Events(), func(ev *alarm.Event) bool {
-		return ev.Kind == api.InstrumentLimit && (ev.Cause == g.Name || ev.Cause == restCause) && ev.At.Stamp() >= taken
-	})
+	return nil
 }
 
 // hasHadTime gives an instrument that has just been declared its delay, since its past may be on its way.
@@ -183,13 +208,20 @@ func (g *gauge) hasHadTime(alarms *alarm.Log, now api.Time) bool {
 	return now.UTC().Sub(g.Since.UTC()) > time.Duration(*g.Delay) || alarms.Standing(api.InstrumentSilent, g.Name) != nil
 }
 
-func (g *gauge) passing(r instrument.Reading, renewed bool) trouble {
+// passing returns the trouble that some readings show. The worst of them speaks for it.
+func (g *gauge) passing(shown []instrument.Reading, renewed bool) trouble {
+	t := trouble{name: g.Name, km: *g.KM, renewed: renewed}
+	for _, r := range shown {
+		t.cells = t.cells.Join(cellsOf(g.excess(r)))
+	}
+	r := slices.MaxFunc(shown, g.compare)
 	side, limit := "below", g.Below
 	if g.Above != nil && r.Value > *g.Above {
 		side, limit = "above", g.Above
 	}
-	reason := fmt.Sprintf("Instrument %s read a %s of %v %s at %v, %s its limit of %v.", g.Name, g.Quantity, r.Value, g.Unit, r.Time(), side, *limit)
-	return trouble{name: g.Name, reason: reason, km: *g.KM, renewed: renewed}
+	t.step = g.excess(r).Step
+	t.reason = fmt.Sprintf("Instrument %s read a %s of %v %s at %v, %s its limit of %v.", g.Name, g.Quantity, r.Value, g.Unit, r.Time(), side, *limit)
+	return t
 }
 
 func (g *gauge) overdue() trouble {
