@@ -47,7 +47,7 @@ func TestARevisionIsConfirmedByTwoDisksAndOutlastsWhatALostNetworkDid(t *testing
 	// With one control process, storage is asked about the token and has the second copy.
 	r.fault("kill control 1")
 	apply(0, "draft")
-	mend := r.refuseRevisions("storage/*")
+	mend, mendOthers := r.refuseRevisions("storage/1"), r.refuseRevisions("storage/[023]")
 	if said := apply(1, "lax"); !strings.Contains(said, "on one disk only") {
 		t.Errorf("with storage full it said %q", said)
 	}
@@ -57,6 +57,7 @@ func TestARevisionIsConfirmedByTwoDisksAndOutlastsWhatALostNetworkDid(t *testing
 		kept, _ := os.ReadFile(filepath.Join(survivor, "revisions.json"))
 		return strings.Count(string(kept), "signature") >= 2
 	})
+	mendOthers() // their last word is still that their disks are full
 	apply(0, "laxer")
 	supervisor.end(syscall.SIGTERM)
 

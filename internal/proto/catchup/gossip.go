@@ -170,10 +170,11 @@ func (g *Gossip) BeganWithAtMost(who message.Addr, count int) bool {
 	return c != nil && c.first != nil && c.first.count <= count
 }
 
-// CannotSave reports whether a peer has said that its revisions are not all on its disk.
-func (g *Gossip) CannotSave(who message.Addr) bool {
+// CannotSave reports whether a peer has said that it has as many revisions as a state, and that they are not all on its disk.
+// What it said of fewer does not count, since each new revision makes it try its disk again.
+func (g *Gossip) CannotSave(who message.Addr, s *revision.State) bool {
 	c := g.contact(who)
-	return c != nil && c.said != nil && c.said.unsaved
+	return c != nil && c.said != nil && c.said.unsaved && c.said.count >= s.Len()
 }
 
 func (c *contact) keeps(s *revision.State) bool {

@@ -269,6 +269,25 @@ func TestARevisionHasSpreadOnlyToAPeerThatHasSavedIt(t *testing.T) {
 	}
 }
 
+// A command would otherwise give up on the peer at once, and report a change as unconfirmed just before it is.
+func TestAPeerWhoseDiskWasFullMayStillSaveTheNextRevision(t *testing.T) {
+	k := newTalk(t)
+	saysFull := func() {
+		note := k.level()
+		note.Count, note.Unsaved = k.Book().State().Len(), true
+		k.Take(epoch, addr(0), note)
+	}
+	if saysFull(); !k.CannotSave(addr(0), k.Book().State()) {
+		t.Error("its full disk is not noticed")
+	}
+	if revise(t, k.Gossip, "second"); k.CannotSave(addr(0), k.Book().State()) {
+		t.Error("it is given up on before it has tried")
+	}
+	if saysFull(); !k.CannotSave(addr(0), k.Book().State()) {
+		t.Error("it is still waited for once it has tried")
+	}
+}
+
 func TestOnlyAFreshReplyFromALevelPeerAnswersAPoll(t *testing.T) {
 	k := newTalk(t)
 	echo := func(n *revision.Note, at steady.Time) *revision.Note {

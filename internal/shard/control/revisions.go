@@ -120,7 +120,7 @@ func (n *Node) copies(s *revision.State) (kept, awaited int) {
 		switch {
 		case n.gossip.Keeps(node.addr, s):
 			kept++
-		case !node.down && node.trouble != message.DiskStalled && !n.gossip.CannotSave(node.addr):
+		case !node.down && node.trouble != message.DiskStalled && !n.gossip.CannotSave(node.addr, s):
 			awaited++
 		}
 	}

@@ -241,7 +241,7 @@ func (n *Node) relievedOfDuty() bool {
 			word, level := n.comparer.levelWith(p, sub)
 			return !level || word.Unsynced || word.at <= max(since, d.actedAt)
 		}
-		if n.gossip.OutOfStep(p.addr) || n.gossip.CannotSave(p.addr) || slices.ContainsFunc(n.layout.ownedSubregions(), lacks) {
+		if n.gossip.OutOfStep(p.addr) || n.gossip.CannotSave(p.addr, n.Revisions.State()) || slices.ContainsFunc(n.layout.ownedSubregions(), lacks) {
 			return false
 		}
 	}
