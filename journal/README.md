@@ -787,6 +787,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Holding 0.7.0 against its promises in a deep flood](promise-check-0.7.0.md)
 - [Checking gateways, standbys, cells and districts](promise-check-gateways.md)
 - [Tests that 0.7.0 replaced, read a second time](replaced-tests-0.7.0.md)
+- [Tests that 0.7.0 deleted, read to the end](deleted-tests.md)
 - [Where the time goes: the surge again](surge-again.md)
 - [Staff in a crowd](crowd.md)
 - [A gap costs once](gaps-once.md)

@@ -528,3 +528,50 @@ func TestAListThatIsObjectedToIsNotDoneWith(t *testing.T) {
 		}
 	})
 }
+
+// The backup had b open, and lacked a. Both had closed before the restore, as a storage node that survived then shows.
+func TestWhatASurvivorBringsAfterARestoreClosesAlarmsAndAsksNobody(t *testing.T) {
+	inVirtualTime(t, func(rc *receiver) {
+		sh := rc.newShard()
+		sh.edit("b")
+		rc.expect(time.Minute, "b opened")
+		backup, backedUp := sh[0].disk.copy(), maps.Clone(sh[0].alarms)
+		sh.edit("a")
+		rc.expect(time.Minute, "a opened")
+		sh.edit("a", closes)
+		sh.edit("b", closes)
+		rc.expect(time.Minute, "a closed, b closed")
+		survived := maps.Clone(sh[0].alarms)
+		for _, p := range sh {
+			p.stop()
+			p.disk, p.alarms, p.era, p.eraBegan = backup.copy(), maps.Clone(backedUp), 1, present()
+			p.start()
+		}
+		rc.expect(time.Minute, "b opened")
+		for _, p := range sh {
+			p.mu.Lock()
+			p.alarms = maps.Clone(survived)
+			p.mu.Unlock()
+		}
+		rc.expect(time.Minute, "b closed")
+	})
+}
+
+func TestAReplicaPostsOneAlarmsEventsInOrderHoweverSlowTheReceiver(t *testing.T) {
+	inVirtualTime(t, func(rc *receiver) {
+		rc.replyWith(func(_ http.ResponseWriter, _ *http.Request, n *api.Notice) {
+			time.Sleep(time.Duration(25-3*n.Alarm.Version) * time.Second) // a later post would overtake an earlier one
+		})
+		sh := shard{rc.newReplica().start()}
+		for _, edit := range []func(*api.Alarm){asks, spreads, acknowledged, asks, spreads, acknowledged, closes} {
+			sh.edit("a", edit)
+			time.Sleep(2 * soon)
+		}
+		time.Sleep(time.Minute)
+		news := rc.news()
+		inOrder := slices.IsSortedFunc(news, func(a, b event) int { return a.Alarm.Version - b.Alarm.Version })
+		if !inOrder || len(news) < 3 || news[len(news)-1].Event != api.Closed {
+			rc.Errorf("the receiver hears %+v", news)
+		}
+	})
+}

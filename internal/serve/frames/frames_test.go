@@ -79,6 +79,33 @@ func TestQuestionsOfAnySizeShareOneLinkAndGetTheirOwnReplies(t *testing.T) {
 	}
 }
 
+// crowded is a shard that holds the questions of all who are not on duty.
+type crowded struct{ echo }
+
+func (c crowded) Answer(ctx context.Context, q *message.Question, reply func(message.Head, []byte)) *api.Problem {
+	if q.Client.Duty {
+		return echo{}.Answer(ctx, q, reply)
+	}
+	return c.echo.Answer(ctx, q, reply)
+}
+
+func TestACrowdsOpenQuestionsLeaveTheLinkFreeForThoseOnDuty(t *testing.T) {
+	shard := crowded{echo{held: make(chan context.Context)}}
+	g := linkedTo(t, shard, new(atomic.Int32))
+	ctx, disperse := context.WithCancel(t.Context())
+	var crowd sync.WaitGroup
+	defer crowd.Wait()
+	defer disperse()
+	for range 2000 {
+		crowd.Go(func() { _, _ = ask(ctx, g, []byte{1}) })
+		<-shard.held
+	}
+	result, err := g.Ask(ctx, &gateway.Request{Client: message.Client{Duty: true}, Shares: []gateway.Share{{Body: []byte{2}}}, Patience: time.Minute})
+	if err != nil || result.Replies[0].Outcome != gateway.Answered {
+		t.Errorf("the question on duty has %+v: %v", result, err)
+	}
+}
+
 func TestAShardStopsWorkOnAQuestionThatIsNoLongerWanted(t *testing.T) {
 	for name, unwant := range map[string]func(g *Gateway, giveUp func()){
 		"its asker has gone":    func(_ *Gateway, giveUp func()) { giveUp() },
