@@ -875,6 +875,7 @@ paths:
                 revisions: {type: array, items: {type: object, properties: {body: {type: string, format: byte}, signature: {type: string, format: byte}}}}
                 batches: {type: array, items: {type: string, format: byte}}
                 segments: {type: array, items: {type: string, format: byte}}
+                posts: {type: array, items: {type: string, format: byte}, description: The batches that have instruments' readings.}
                 onward: {type: string, format: byte, description: The one in the reply to the line before.}
       responses:
         "200":
@@ -886,7 +887,7 @@ paths:
                 required: [new, known, refused]
                 properties:
                   pending: {type: array, items: {type: integer}, description: Subregions whose storage nodes have yet to prove that they hold the new readings.}
-                  new: {type: integer, description: Readings that the network lacked.}
+                  new: {type: integer, description: Sensors' readings that the network lacked.}
                   known: {type: integer, description: Readings that it had.}
                   left:
                     type: array
@@ -902,7 +903,26 @@ paths:
                         km: {type: number}
                         kind: {type: string}
                         reason: {type: string}
-                  refused: {type: integer, description: "Reports, batches and segments that are not genuine."}
+                  posts:
+                    type: object
+                    description: The same for instruments' readings.
+                    required: [new, known]
+                    properties:
+                      new: {type: integer}
+                      known: {type: integer}
+                      left:
+                        type: array
+                        items:
+                          type: object
+                          required: [instrument, time, unit, reason]
+                          properties:
+                            instrument: {type: string}
+                            time: {$ref: "#/components/schemas/Time"}
+                            value: {type: number, description: Absent if the instrument measured nothing.}
+                            unit: {type: string}
+                            reason: {type: string}
+                      undeclared: {type: array, items: {$ref: "#/components/schemas/Instrument"}, description: "The lost network's declarations, where some of the readings show only under those."}
+                  refused: {type: integer, description: "Reports, batches, segments and posts that are not genuine."}
                   unrepeated: {type: array, items: {$ref: "#/components/schemas/Action"}, description: The lost network's changes that this one has not made.}
                   onward: {type: string, format: byte, description: Says which batches lead to a sensor's revocation.}
         default: {$ref: "#/components/responses/Problem"}

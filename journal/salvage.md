@@ -34,6 +34,16 @@ The price is a visit to each surviving machine. `restore --authority-only` avoid
 - **An old backup gets a retention of ten years.** A hold in the expirer would have been a new mechanism, and a refusal one more step in an emergency. Shortening the retention already says what it deletes, and asks. The limit is half the retention, since a backup just under the whole would lose nearly all of its readings as quietly.
 - **A backup with no date** now ends with its newest reading, not 2 s later. A window that ends between that reading and the backup is no longer `complete`.
 
+## Instruments' readings
+
+At first they were left out, so whatever had been posted since the backup was lost unless its logger still had it. The file now has the batches of the bulk chains too, and the import files again what the table lacks.
+
+- **A post proves itself by the Authority's signature,** as a segment does. Reading the control disk's table, as `salvage --csv` does, would have been less code. But that has no signature, and a storage node has no table.
+- **Its form is checked too.** The decoder panics on bad bytes, which is right for a store, but a former root's thief can sign a batch.
+- **An instrument need not be declared.** Readings are kept under its name and unit, so they are taken, and show once it is. To declare it unasked would undo a removal that the operator had made since the restore.
+- **A second value for one time goes in,** and makes the answer `suspect`, as it would if it were posted. A sensor's goes to the CSV file, but there a second version accuses the sensor.
+- **A shard waits for the holders itself.** With posts coming all the time they are always a step behind the log, so a later try could not tell whether they have the imported ones.
+
 ## What stayed, against the plan
 
 The review expected 1,500 lines to go and 500 to come. About 1,400 went, and as many came, since that change also brought the stamp, three kinds of restore, the dating of old backups and a migration. Salvage and import alone are about 850.

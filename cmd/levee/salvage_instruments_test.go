@@ -13,6 +13,52 @@ import (
 	"example.com/levee/internal/platform/files"
 )
 
+// After its backup the lost network takes posts, one of them for an instrument that it has declared since.
+func TestInstrumentsReadingsSinceTheBackupAreImportedFromASurvivor(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fourMachines, "--set", "deployment.shard_size=2")
+	s.declare()
+	post := func(rows string) {
+		if _, err := s.client.Post(t.Context(), []byte("instrument,time,value\n"+rows)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	post("00001234,2024-03-10T05:30:00Z,7.84\n00001234,2024-03-10T06:00:00Z,7.9\n")
+	saved := backUp(t, s.dir)
+	later := filepath.Join(t.TempDir(), "later.yaml")
+	if err := files.Write(later, []byte("instruments: [{name: sluice, quantity: level, unit: m, km: 0.35, interval: 1h, from: 2024-06-01, until: 2024-06-01 01:00}]")); err != nil {
+		t.Fatal(err)
+	}
+	levee(t, 0, "instruments", "apply", later, "--dir", s.dir)
+	post("00001234,2024-03-10T06:30:00Z,NAN\n00001234,2024-03-10T07:00:00Z,0.30000000000000004\nsluice,2024-06-01T00:00:00Z,1.5\nsluice,2024-06-01T01:00:00Z,-2\n")
+	gauge, sluice, survivors := s.rowsOf("00001234"), s.rowsOf("sluice"), s.shares
+	s.loseAndRestore(saved)
+	s.start("hq", "a", "b", "c")
+	s.running = open(t, s.dir)
+	s.awaitComplete()
+
+	// A post is confirmed once any one storage node has it.
+	said := map[string]string{}
+	for _, host := range []string{"a", "b", "c"} {
+		file := salvaged(t, survivors[host])
+		said[file] = levee(t, 0, "import", file, "--dir", s.dir)
+		if again := levee(t, 0, "import", file, "--dir", s.dir); !strings.Contains(again, "Imported 0 readings of instruments") {
+			t.Errorf("a repeat says: %s", again)
+		}
+	}
+	if again := s.rowsOf("00001234"); again != gauge || !strings.Contains(gauge, "06:30=no-value") {
+		t.Errorf("the gauge has %s, and had %s", again, gauge)
+	}
+	for file, text := range said {
+		if declarations := file + ".instruments.yaml"; strings.Contains(text, "levee instruments apply "+declarations) {
+			levee(t, 0, "instruments", "apply", declarations, "--dir", s.dir)
+		}
+	}
+	if again := s.rowsOf("sluice"); again != sluice {
+		t.Errorf("the later instrument has %s, and had %s", again, sluice)
+	}
+}
+
 func TestInstrumentsReadingsOutliveTheRecoveryKey(t *testing.T) {
 	t.Parallel()
 	first, r := up(t, t.TempDir(), small)

@@ -32,17 +32,18 @@ func importCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import FILE",
 		Short: "Give a restored network the readings that 'levee salvage' has read",
-		Long: `Send the readings in FILE to the control center, which takes those that prove
-themselves. Genuine ones that it cannot take are added to a CSV file. The command
-lists the lost network's later changes, and asks whether to repeat its revocations.
-It is safe to repeat.
+		Long: `Send the sensors' and instruments' readings in FILE to the control center, which
+takes those that prove themselves. Genuine ones that it cannot take are added to
+a CSV file. The command lists the lost network's later changes, and asks whether
+to repeat its revocations. It is safe to repeat.
 
 Exit status: 0 every holder has proved the readings, 3 a storage node is out or a
 revocation has not been repeated, so give it again, 1 error, 2 usage.`,
 		Example: "  levee import east-2.salvage --dir restored",
 		Args:    cobra.ExactArgs(1),
 	}
-	im := importer{cmd: cmd, note: noteFlags(cmd), left: map[api.Reading]api.LeftReading{}, reasons: map[string]int{}}
+	im := importer{cmd: cmd, note: noteFlags(cmd), left: map[api.Reading]api.LeftReading{}, reasons: map[string]int{},
+		posts: importedPosts{left: map[leftPostRow]bool{}, undeclared: map[string]api.Instrument{}}}
 	// This lets a script repeat the revocations. It is off because nothing undoes
 	// one. Turn it on where nobody is there to answer. See journal/salvage.md.
 	cmd.Flags().BoolVar(&im.yes, "yes", false, "repeat the lost network's revocations without asking")
@@ -66,6 +67,7 @@ type importer struct {
 	// left has each reading for the CSV file once, though it is in several logs. reasons counts them.
 	left    map[api.Reading]api.LeftReading
 	reasons map[string]int
+	posts   importedPosts
 }
 
 func (im *importer) run(path, leftPath string) error {
@@ -77,18 +79,19 @@ func (im *importer) run(path, leftPath string) error {
 	if err := salvage.Read(in, im.send); err != nil {
 		return fmt.Errorf("%s is not all imported: %w", path, err)
 	}
-	if im.total.New+im.total.Known+len(im.left) == 0 && im.total.Refused > 0 {
+	if im.total.New+im.total.Known+len(im.left)+im.posts.genuine() == 0 && im.total.Refused > 0 {
 		return fmt.Errorf("no reading in %s is genuine: it is of another network", path)
 	}
 	im.cmd.Printf("Imported %d readings, which every holder has proved. The file has %d copies of readings that the network had.\n", im.total.New, im.total.Known)
 	if im.total.Refused > 0 {
-		im.cmd.Printf("Left out %d reports, batches or segments that are not genuine.\n", im.total.Refused)
+		im.cmd.Printf("Left out %d reports, batches, segments or posts that are not genuine.\n", im.total.Refused)
 	}
-	if err := addToCSV(leftPath, im.left); err != nil {
-		return fmt.Errorf("%d readings cannot be taken, and are not written either: %w: give the command again with another --csv", len(im.left), err)
+	var rows [][]string
+	for _, r := range im.left {
+		rows = append(rows, []string{r.Kind, strconv.Itoa(r.Sensor), strconv.Itoa(r.Subregion), r.Time.String(), fmt.Sprint(r.Value), fmt.Sprint(r.KM), r.Reason})
 	}
-	for _, reason := range slices.Sorted(maps.Keys(im.reasons)) {
-		im.cmd.Printf("Wrote %d readings to %s. Of each, %s.\n", im.reasons[reason], leftPath, plain(reason))
+	if err := errors.Join(im.writeLeft(leftPath, "kind,sensor,subregion,time,value,km,reason\n", rows, im.reasons), im.reportPosts(leftPath)); err != nil {
+		return err
 	}
 	im.cmd.Println("The lost network's alarms, acknowledgements, notes, retirements and enrolments are not imported.")
 	im.cmd.Println("Nor are the bands of readings that never reached it: keep its directory if a flood came after the backup.")
@@ -98,12 +101,22 @@ func (im *importer) run(path, leftPath string) error {
 	return nil
 }
 
+// writeLeft adds the readings that cannot be taken to a file, and says how many there are for each reason.
+func (im *importer) writeLeft(path, header string, rows [][]string, reasons map[string]int) error {
+	if err := addToCSV(path, header, rows); err != nil {
+		return fmt.Errorf("%d readings cannot be taken, and are not written either: %w: give the command again with another --csv", len(rows), err)
+	}
+	for _, reason := range slices.Sorted(maps.Keys(reasons)) {
+		im.cmd.Printf("Wrote %d readings to %s. Of each, %s.\n", reasons[reason], path, plain(reason))
+	}
+	return nil
+}
+
 // addToCSV keeps the rows that the file has, since the disk that they came from may be gone.
-func addToCSV(path string, left map[api.Reading]api.LeftReading) error {
+func addToCSV(path, header string, left [][]string) error {
 	if len(left) == 0 {
 		return nil
 	}
-	const header = "kind,sensor,subregion,time,value,km,reason\n"
 	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -113,11 +126,7 @@ func addToCSV(path string, left map[api.Reading]api.LeftReading) error {
 		return fmt.Errorf("%s is not as an import wrote it", path)
 	}
 	rows := bytes.NewBufferString(earlier)
-	w := csv.NewWriter(rows)
-	for _, r := range left {
-		_ = w.Write([]string{r.Kind, strconv.Itoa(r.Sensor), strconv.Itoa(r.Subregion), r.Time.String(), fmt.Sprint(r.Value), fmt.Sprint(r.KM), r.Reason}) // to memory
-	}
-	w.Flush()
+	_ = csv.NewWriter(rows).WriteAll(left) // to memory
 	text = []byte(header + strings.Join(slices.Compact(slices.Sorted(strings.Lines(rows.String()))), ""))
 	return errors.Join(files.Write(path, text), files.Sync(filepath.Dir(path)))
 }
@@ -137,6 +146,7 @@ func (im *importer) send(part api.Salvage) error {
 		}
 	}
 	im.total.Refused += reply.Refused
+	im.posts.add(reply.Posts)
 	if im.parts++; im.parts > 1 || len(reply.Unrepeated) == 0 {
 		return nil
 	}
@@ -145,12 +155,13 @@ func (im *importer) send(part api.Salvage) error {
 
 // settle sends a part until nothing is pending. The reply counts as new what was so at any try.
 func (im *importer) settle(ctx context.Context, part api.Salvage) (*api.Imported, error) {
-	fresh := 0
+	fresh, freshPosts := 0, 0
 	for pause, giveUpAt := 100*time.Millisecond, time.Now().Add(importPatience); ; pause = min(2*pause, 2*time.Second) {
 		reply, err := im.client.Import(ctx, part)
 		if err == nil {
-			if fresh = max(fresh, reply.New); len(reply.Pending) == 0 {
+			if fresh, freshPosts = max(fresh, reply.New), max(freshPosts, reply.Posts.New); len(reply.Pending) == 0 {
 				reply.New, reply.Known = fresh, reply.Known-fresh
+				reply.Posts.New, reply.Posts.Known = freshPosts, reply.Posts.New+reply.Posts.Known-freshPosts
 				return reply, nil
 			}
 			err = exitError{statusPending, fmt.Errorf("not every holder of subregions %v has proved the readings: "+

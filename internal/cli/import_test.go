@@ -3,20 +3,19 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
-
-	"example.com/levee/api"
 )
 
 func TestImportsThatShareACSVFileKeepEachOthersRows(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "left.csv")
 	add := func(sensors ...int) error {
-		left := map[api.Reading]api.LeftReading{}
+		var left [][]string
 		for _, id := range sensors {
-			left[api.Reading{Sensor: id}] = api.LeftReading{Reading: api.Reading{Sensor: id}, Kind: "pressure", Reason: "one, two"}
+			left = append(left, []string{"pressure", strconv.Itoa(id), "one, two"})
 		}
-		return addToCSV(path, left)
+		return addToCSV(path, "kind,sensor,reason\n", left)
 	}
 	for _, sensors := range [][]int{{1, 2}, {2, 3}, nil} {
 		if err := add(sensors...); err != nil {

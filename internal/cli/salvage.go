@@ -26,8 +26,9 @@ func salvageCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "salvage DIR (--out FILE | --csv FILE)",
 		Short: "Read the stores of a machine that has outlived its network, or a backup that cannot be opened",
-		Long: `Write the readings and revisions of every store under DIR to the new file FILE,
-and a control store's kept answers into the directory FILE.kept.
+		Long: `Write the revisions of every store under DIR, and its sensors' and instruments'
+readings, to the new file FILE. Write a control store's kept answers into the
+directory FILE.kept.
 Stop 'levee up' there first. This needs only DIR, and changes nothing in it.
 'levee import' gives FILE to the restored network.
 
@@ -67,12 +68,12 @@ Exit status: 0 all read, 3 written without what a damaged store hides, 1 error, 
 		keptDir, answers := *out+".kept", map[string]bool{}
 		err = salvage.Write(*out, first, func(w *salvage.Writer) error {
 			for _, store := range stores {
-				w.Batches, w.Segments = 0, 0
+				w.Batches, w.Segments, w.Posts = 0, 0, 0
 				key := sync.OnceValues(func() (*keys.Public, error) { return deploy.AuthorityKeysIn(folderOf(store)) })
 				if err := cmp.Or(pebbledisk.Read(store, w.Add), pebbledisk.Hidden(store), pebbledisk.Torn(store), pebbledisk.OnceCut(store), salvageKept(store, key, keptDir, answers), deploy.CheckKeptRevisions(folderOf(store))); err != nil {
 					damage = errors.Join(damage, fmt.Errorf("%s could not all be read, so keep it, and salvage its neighbours too: %w", store, err))
 				}
-				cmd.Printf("%s: %d batches and %d segments\n", store, w.Batches, w.Segments)
+				cmd.Printf("%s: %d batches and %d segments, and %d batches of instruments' readings\n", store, w.Batches, w.Segments, w.Posts)
 				if err := cmd.Context().Err(); err != nil {
 					return err
 				}

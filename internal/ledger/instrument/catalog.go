@@ -62,6 +62,11 @@ func (c *Catalog) Keyed(subregion int, key Key) (in *api.Instrument, inForce boo
 	return &d.Instrument, c.byName[d.Name] == d
 }
 
+// Nameless stands in for an instrument that no revision declares.
+func Nameless(subregion int, key Key) *api.Instrument {
+	return &api.Instrument{Name: fmt.Sprintf("unknown-%d-%016x", subregion, uint64(key))}
+}
+
 // Named returns an instrument, or nil.
 func (c *Catalog) Named(name string) *Declared { return c.byName[name] }
 

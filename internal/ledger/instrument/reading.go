@@ -104,15 +104,33 @@ func Pack(set []Reading) Packed {
 
 // AppendTo decodes the readings. Only the control center packs them, and checksums and signatures guard them, so a fault is a panic.
 func (p Packed) AppendTo(all []Reading) []Reading {
-	if len(p) == 0 {
-		return all
+	all, whole := p.decode(all)
+	if !whole {
+		panic("an instrument's packed readings are damaged")
 	}
+	return all
+}
+
+// Largest bounds a value, and so keeps the sum of any number of them finite. LastSecond ends the year 9999.
+const Largest, LastSecond = 1e100, 253402300799
+
+// Sound reports whether bytes that are not trusted have only readings that a post could have brought.
+func (p Packed) Sound() bool {
+	all, whole := p.decode(nil)
+	return whole && !slices.ContainsFunc(all, func(r Reading) bool { return r.Second < 0 || r.Second > LastSecond || math.Abs(r.Value) > Largest })
+}
+
+func (p Packed) decode(all []Reading) (_ []Reading, whole bool) {
+	if len(p) == 0 {
+		return all, true
+	}
+	whole = true
 	places, rest := p[0], []byte(p[1:])
 	scale := math.Pow10(int(places))
 	varint := func() int64 {
 		x, n := binary.Varint(rest)
 		if n <= 0 {
-			panic("an instrument's packed readings are damaged")
+			whole, n = false, len(rest)
 		}
 		rest = rest[n:]
 		return x
@@ -126,6 +144,8 @@ func (p Packed) AppendTo(all []Reading) []Reading {
 		switch {
 		case mark&1 == 1:
 			r.Value = math.NaN()
+		case places == rawValues && len(rest) < 8:
+			return all, false
 		case places == rawValues:
 			r.Value, rest = math.Float64frombits(binary.BigEndian.Uint64(rest)), rest[8:]
 		default:
@@ -134,7 +154,7 @@ func (p Packed) AppendTo(all []Reading) []Reading {
 		}
 		all = append(all, r)
 	}
-	return all
+	return all, whole
 }
 
 // Run is some readings of one instrument. A post is a list of them. It is a stored format.

@@ -69,6 +69,14 @@ func (t Table) Lacks(k Key, set []Reading) (lacking []Reading) {
 	return lacking
 }
 
+// Adds is Lacks without the readings that the table would not keep, such as a report of no value for a time that has one.
+func (t Table) Adds(k Key, set []Reading) (added []Reading) {
+	t.eachBlock(k, set, func(_ []byte, part, held []Reading) {
+		added = append(added, without(AsSet(slices.Concat(held, part)), held)...)
+	})
+	return added
+}
+
 // without returns the readings of one set that are not in another.
 func without(set, other []Reading) (rest []Reading) {
 	for _, r := range set {

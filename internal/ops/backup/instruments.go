@@ -36,7 +36,7 @@ func (w *Instruments) Add(scan disk.Scanner) error {
 	return instrument.EveryBlock(scan, func(subregion int, key instrument.Key, block []instrument.Reading) {
 		in, inForce := w.catalog.Keyed(subregion, key)
 		if in == nil {
-			in = &api.Instrument{Name: fmt.Sprintf("unknown-%d-%016x", subregion, uint64(key))}
+			in = instrument.Nameless(subregion, key)
 			w.Nameless += len(block)
 		}
 		for _, r := range block {

@@ -13,14 +13,18 @@ import (
 // Release 0.4.0 kept in these tables the batches of a lost network that fitted no chain. Their keys are as a fork's.
 const tableStray, tableKept = 'o', 'k'
 
-// BatchKeys returns the keys of all the batches of reports in a store, with each chain's newest first.
+// BatchKeys returns the keys of all the batches of reports in a store, with each chain's newest first, and those of its bulk chains.
 // If the store is damaged, it returns those that it has found too.
-func BatchKeys(scan disk.Scanner) (keys [][]byte, err error) {
+func BatchKeys(scan disk.Scanner) (keys, bulk [][]byte, err error) {
 	const logSize, positionSize = 4, 16
 	for _, table := range []byte{tableBatch, tableFork, tableStray, tableKept} {
 		failure := scan([]byte{table}, []byte{table + 1}, func(key, _ []byte) bool {
-			if rest := len(key) - logSize - positionSize; (rest == 0 || rest == sha256.Size) && key[logSize-1] == 0 {
+			switch rest := len(key) - logSize - positionSize; {
+			case rest != 0 && rest != sha256.Size:
+			case key[logSize-1] == 0:
 				keys = append(keys, slices.Clone(key))
+			case Log{Office: true}.Bulk(Incarnation(binary.BigEndian.Uint64(key[logSize:]))):
+				bulk = append(bulk, slices.Clone(key))
 			}
 			return true
 		})
@@ -29,7 +33,7 @@ func BatchKeys(scan disk.Scanner) (keys [][]byte, err error) {
 		}
 	}
 	slices.SortFunc(keys, func(a, b []byte) int { return bytes.Compare(b[1:], a[1:]) })
-	return keys, err
+	return keys, bulk, err
 }
 
 // Loose returns the changes that delete what 0.4.0 let a survivor keep of a lost network, or nil if there is nothing. That is

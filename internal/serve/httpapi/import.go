@@ -53,6 +53,9 @@ func (s *Server) importSalvage(c *call) error {
 		reply.New, reply.Known = reply.New+taken.New, reply.Known+taken.Known
 		reply.Left, reply.Pending = append(reply.Left, taken.Left...), append(reply.Pending, taken.Pending...)
 	}
+	if err := s.importPosts(c, part, &reply); err != nil {
+		return err
+	}
 	reply.Pending = slices.Compact(slices.Sorted(slices.Values(reply.Pending)))
 	return c.writeJSON(http.StatusOK, &reply)
 }

@@ -151,7 +151,7 @@ var routes = []route{
 // privateRoutes are for other control processes, the console and Levee's developers.
 var privateRoutes = []route{
 	shardMissed.route(), shardAlarmAction.route(), shardSensorAction.route(), shardRevoke.route(),
-	shardNote.route(), shardPost.route(), shardAttended.route(), shardRecalled.route(), shardImport.route(), shardPollStorage.route(),
+	shardNote.route(), shardPost.route(), shardAttended.route(), shardRecalled.route(), shardImport.route(), shardImportPosts.route(), shardPollStorage.route(),
 	{"GET", shardStreamPath, operator, true, (*Server).stream},
 	{"POST", keptPath, operator, false, (*Server).exchangeKept},
 	{"POST", storedPath, operator, false, (*Server).sayIfStored},

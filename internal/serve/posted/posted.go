@@ -61,13 +61,9 @@ func (p *Post) named(name, unit string) (*instrument.Declared, error) {
 	return in, nil
 }
 
-// largest keeps the sum of any number of values finite.
-const largest = 1e100
-
 // add takes one reading. Its time is in seconds since 1970, and its value is NaN if it has none.
 func (p *Post) add(in *instrument.Declared, seconds, value float64) error {
-	const year10000 = 253402300800
-	if !(0 <= seconds && seconds < year10000) {
+	if !(0 <= seconds && seconds < instrument.LastSecond+1) {
 		return fmt.Errorf("the time %.0f is not between 1970 and now: a number counts seconds, and not milliseconds", seconds)
 	}
 	r := instrument.Reading{Second: int64(seconds), Value: value}
@@ -78,8 +74,8 @@ func (p *Post) add(in *instrument.Declared, seconds, value float64) error {
 		return fmt.Errorf("the time %v is before the first reading that instrument %s owes, at %v: declare it with an earlier from", taken, in.Name, in.From)
 	case !instrument.InService(&in.Instrument, taken):
 		return fmt.Errorf("the time %v is after the end of instrument %s, at %v: declare it with a later until", taken, in.Name, in.Until)
-	case math.Abs(value) > largest:
-		return fmt.Errorf("the value %g is beyond %g", value, largest)
+	case math.Abs(value) > instrument.Largest:
+		return fmt.Errorf("the value %g is beyond %g", value, instrument.Largest)
 	case p.Readings == api.MaxPostReadings:
 		return fmt.Errorf("a post can have %d readings: send the rest in another", api.MaxPostReadings)
 	case value == 0:

@@ -3,9 +3,11 @@ package control
 import (
 	"slices"
 
+	"example.com/levee/api"
 	"example.com/levee/internal/ledger/instrument"
 	"example.com/levee/internal/proto/codec"
 	"example.com/levee/internal/proto/roster"
+	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/shard/posts"
 	"example.com/levee/internal/shard/view"
 )
@@ -16,6 +18,22 @@ func (n *Node) Post(now roster.Time, subregion int, runs []instrument.Run, confi
 	n.lock(now)
 	defer n.mu.Unlock()
 	n.posts.File(n.layout.view.Subregion(subregion), runs, confirmed)
+}
+
+// ImportPosts is Post for sifted readings of a lost network, which it counts in a reply. It returns the posts that the holders must then have.
+func (n *Node) ImportPosts(now roster.Time, subregion int, runs []instrument.Run, reply *api.Imported) signedlog.Vector {
+	n.lock(now)
+	defer n.mu.Unlock()
+	sub := n.layout.view.Subregion(subregion)
+	n.posts.Import(sub, runs, reply)
+	return posts.BulkTips(sub)
+}
+
+// HoldersHavePosts reports whether all the storage nodes of an owned subregion are up, and have some posts.
+func (n *Node) HoldersHavePosts(now roster.Time, subregion int, tips signedlog.Vector) bool {
+	n.lock(now)
+	defer n.mu.Unlock()
+	return posts.HeldByAll(n.layout.view.Subregion(subregion), tips)
 }
 
 // Posted returns the readings of an owned subregion's instruments. It needs no lock.

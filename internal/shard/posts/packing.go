@@ -68,7 +68,7 @@ func (d *Desk) mayPack(sub *view.Subregion) bool {
 func newRound(sub *view.Subregion) *round {
 	r, posts := &round{sub: sub, readings: instrument.Gathered{}}, uint64(0)
 	horizon, _ := sub.Office.Horizon()
-	for _, tip := range bulkTips(sub) {
+	for _, tip := range BulkTips(sub) {
 		if !tip.Incarnation.HoldsPacks() && !sub.Office.Expired(tip) && !sub.Office.Vector().Forked(tip.Incarnation) {
 			r.unread, posts = append(r.unread, tip), posts+tip.Seq-horizon.Floor.Of(tip.Incarnation).Seq
 		}

@@ -72,8 +72,8 @@ func (d *Desk) table(sub *view.Subregion) instrument.Table {
 	return instrument.Table{Disk: d.disk, Subregion: sub.Index}
 }
 
-// bulkTips returns how far a log's bulk chains go.
-func bulkTips(sub *view.Subregion) (tips signedlog.Vector) {
+// BulkTips returns how far a log's bulk chains go.
+func BulkTips(sub *view.Subregion) (tips signedlog.Vector) {
 	for _, tip := range sub.Office.Vector() {
 		if sub.Office.Log.Bulk(tip.Incarnation) {
 			tips = append(tips, tip)
@@ -82,7 +82,7 @@ func bulkTips(sub *view.Subregion) (tips signedlog.Vector) {
 	return tips
 }
 
-// File records some readings of an owned subregion. It calls confirmed once they are all on two disks, and says whether one is a storage node's.
+// File records some readings of an owned subregion. It calls confirmed, if not nil, once they are all on two disks, and says whether one is a storage node's.
 func (d *Desk) File(sub *view.Subregion, runs []instrument.Run, confirmed func(stored bool)) {
 	var news []instrument.Run
 	for _, run := range runs {
@@ -102,7 +102,7 @@ func (d *Desk) File(sub *view.Subregion, runs []instrument.Run, confirmed func(s
 // holdersHaveOtherChains reports whether some holders are up, and each claims all the bulk chains but the
 // one that a post goes in. Whoever confirms a post has the whole of that one.
 func (d *Desk) holdersHaveOtherChains(sub *view.Subregion) bool {
-	others := slices.DeleteFunc(bulkTips(sub), func(tip signedlog.Head) bool { return tip.Incarnation == d.postChain })
+	others := slices.DeleteFunc(BulkTips(sub), func(tip signedlog.Head) bool { return tip.Incarnation == d.postChain })
 	up := slices.DeleteFunc(slices.Clone(sub.Holders), func(h view.Holder) bool { return h.Node().Down() })
 	return len(up) > 0 && !slices.ContainsFunc(up, func(h view.Holder) bool { return h.Stale() || h.LacksRecords(others) })
 }
@@ -132,7 +132,7 @@ func (d *Desk) Apply(sub *view.Subregion, b *signedlog.Batch) {
 
 // PassOver adds to a position in an office log the part of its bulk chains that need not be read again.
 func (d *Desk) PassOver(sub *view.Subregion, passed signedlog.Vector) signedlog.Vector {
-	for _, tip := range bulkTips(sub) {
+	for _, tip := range BulkTips(sub) {
 		if !d.layout.Owned.Contains(sub.Index) {
 			passed = passed.With(tip)
 		} else if cursor := d.disk.Get(cursorKey(sub, tip.Incarnation)); cursor != nil {

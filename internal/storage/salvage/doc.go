@@ -14,6 +14,7 @@
 //
 // The file is not trusted. The control center takes a reading only if it has its
 // sensor's tag, or is in a segment that the Authority signed. It seals those as late segments, and judges them for
-// danger like any others. Nothing else is taken, and nothing imported accuses anybody. The store of a copy is
+// danger like any others. Package shard/posts does the same for instruments' readings, in batches that the Authority signed.
+// Nothing else is taken, and nothing imported accuses anybody. The store of a copy is
 // refused if that was restored with --practice, or later than this network.
 package salvage

@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"bufio"
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -35,8 +36,8 @@ func ScannerOf(d disk.Disk) disk.Scanner {
 
 // Writer fills a salvage file.
 type Writer struct {
-	// Batches and Segments count what has been added.
-	Batches, Segments int
+	// Batches, Segments and Posts count what has been added.
+	Batches, Segments, Posts int
 
 	lines *json.Encoder
 	part  api.Salvage
@@ -61,16 +62,20 @@ func Write(path string, first api.Salvage, fill func(*Writer) error) error {
 	return errors.Join(os.Rename(file.Name(), path), files.Sync(filepath.Dir(path)))
 }
 
-// Add writes a store's segments and its batches of reports. Of a damaged store it writes what it can, and returns the damage.
+// Add writes a store's segments, and its batches of reports and of posts. Of a damaged store it writes what it can, and returns the damage.
 func (w *Writer) Add(scan disk.Scanner) error {
 	damage := segment.Every(scan, func(signed []byte) bool { return w.add(&w.part.Segments, &w.Segments, signed) })
-	keys, err := signedlog.BatchKeys(scan)
+	reports, posts, err := signedlog.BatchKeys(scan)
+	return errors.Join(damage, cmp.Or(w.addBatches(scan, reports, &w.part.Batches, &w.Batches), w.addBatches(scan, posts, &w.part.Posts, &w.Posts), err))
+}
+
+func (w *Writer) addBatches(scan disk.Scanner, keys [][]byte, list *[][]byte, count *int) (damage error) {
 	for _, key := range keys {
-		if failure := scan(key, disk.Delete(key).End, func(_, signed []byte) bool { return w.add(&w.part.Batches, &w.Batches, signed) }); failure != nil {
-			err = failure
+		if err := scan(key, disk.Delete(key).End, func(_, signed []byte) bool { return w.add(list, count, signed) }); err != nil {
+			damage = err
 		}
 	}
-	return errors.Join(damage, err)
+	return damage
 }
 
 func (w *Writer) add(list *[][]byte, count *int, signed []byte) bool {
@@ -106,7 +111,7 @@ func Read(file io.Reader, take func(api.Salvage) error) error {
 		if first == nil {
 			first = &part
 		}
-		if err := take(api.Salvage{Practice: first.Practice, Revisions: first.Revisions, Batches: part.Batches, Segments: part.Segments}); err != nil {
+		if err := take(api.Salvage{Practice: first.Practice, Revisions: first.Revisions, Batches: part.Batches, Segments: part.Segments, Posts: part.Posts}); err != nil {
 			return err
 		}
 	}

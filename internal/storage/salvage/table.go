@@ -97,7 +97,7 @@ func (t *Table) readBatches(scan disk.Scanner, subregions roster.Span) (map[segm
 		}
 		return true
 	}
-	batches, damage := signedlog.BatchKeys(scan)
+	batches, _, damage := signedlog.BatchKeys(scan)
 	for _, key := range batches {
 		damage = cmp.Or(scan(key, disk.Delete(key).End, read), damage)
 	}
