@@ -23,27 +23,22 @@ func (l *Ledger) disputed(id roster.SensorID, f *fix) bool {
 func (l *Ledger) DisputedFor(q query.Query, span roster.Span) (all []roster.Slot) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	window := run{max(l.floor, l.plan.PeriodAt(q.From)), l.lastPeriod(&q)}
-	for home := range l.plan.Widen(span, l.plan.Reach).All {
-		for member, id := range l.plan.Members(home) {
-			if l.plan.Kind(id) != q.Kind {
-				continue
+	window := l.provedPeriods(q)
+	for id, silences := range l.silencesNear(span, q.Kind, window) {
+		others := len(all)
+		add := func(f *fix) {
+			if !l.disputed(id, f) {
+				return
 			}
-			others := len(all)
-			add := func(f *fix) {
-				if !l.disputed(id, f) {
-					return
-				}
-				if slot := (roster.Slot{Sensor: id, Period: f.Period}); !slices.Contains(all[others:], slot) {
-					all = append(all, slot)
-				}
+			if slot := (roster.Slot{Sensor: id, Period: f.Period}); !slices.Contains(all[others:], slot) {
+				all = append(all, slot)
 			}
-			for silent := range l.placedSilences(id, l.subregion(home).Tracks[member], window) {
-				add(silent.before)
-				add(silent.after)
-				for _, f := range append(l.beyond(id, silent, window), silent.earlier...) {
-					add(&f)
-				}
+		}
+		for silent := range silences {
+			add(silent.before)
+			add(silent.after)
+			for _, f := range append(l.beyond(id, silent, window), silent.earlier...) {
+				add(&f)
 			}
 		}
 	}

@@ -88,18 +88,13 @@ func (t track) nextHeard(p, step roster.Period) (_ roster.Period, found bool) {
 func (l *Ledger) FarFor(q query.Query, span roster.Span) (all []FarFix) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	window := run{max(l.floor, l.plan.PeriodAt(q.From)), l.lastPeriod(&q)}
-	for home := range l.plan.Widen(span, l.plan.Reach).All {
-		for member, id := range l.plan.Members(home) {
-			if l.plan.Kind(id) != q.Kind {
-				continue
-			}
-			for silent := range l.placedSilences(id, l.subregion(home).Tracks[member], window) {
-				for end, step := range l.vagueEnds(silent, window) {
-					near, _ := l.appendNear(nil, id, end, step)
-					for _, f := range l.appendPast(nil, id, end, step)[len(near):] {
-						all = append(all, FarFix{roster.Slot{Sensor: id, Period: end.Period}, f})
-					}
+	window := l.provedPeriods(q)
+	for id, silences := range l.silencesNear(span, q.Kind, window) {
+		for silent := range silences {
+			for end, step := range l.vagueEnds(silent, window) {
+				near, _ := l.appendNear(nil, id, end, step)
+				for _, f := range l.appendPast(nil, id, end, step)[len(near):] {
+					all = append(all, FarFix{roster.Slot{Sensor: id, Period: end.Period}, f})
 				}
 			}
 		}

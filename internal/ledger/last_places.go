@@ -134,26 +134,38 @@ func (l *Ledger) placedSilences(id roster.SensorID, t track, window run) iter.Se
 	}
 }
 
+// provedPeriods returns those of a query that its proof must account for.
+func (l *Ledger) provedPeriods(q query.Query) run {
+	return run{max(l.floor, l.plan.PeriodAt(q.From)), l.lastPeriod(&q)}
+}
+
+// silencesNear yields placedSilences for each sensor of a kind that can reach a span.
+func (l *Ledger) silencesNear(span roster.Span, kind roster.Kind, window run) iter.Seq2[roster.SensorID, iter.Seq[silentRun]] {
+	return func(yield func(roster.SensorID, iter.Seq[silentRun]) bool) {
+		for home := range l.plan.Widen(span, l.plan.Reach).All {
+			for member, id := range l.plan.Members(home) {
+				if l.plan.Kind(id) == kind && !yield(id, l.placedSilences(id, l.subregion(home).Tracks[member], window)) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // PlacesFor returns, for a proof, the recorded places that bear on where a query's silences are charged.
 func (l *Ledger) PlacesFor(q query.Query, span roster.Span) (all []Sighting) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	window := run{max(l.floor, l.plan.PeriodAt(q.From)), l.lastPeriod(&q)}
-	for home := range l.plan.Widen(span, l.plan.Reach).All {
-		for member, id := range l.plan.Members(home) {
-			if l.plan.Kind(id) != q.Kind {
-				continue
+	for id, silences := range l.silencesNear(span, q.Kind, l.provedPeriods(q)) {
+		var bearing []fix
+		for silent := range silences {
+			if silent.before != nil {
+				bearing = append(append(bearing, *silent.before), silent.earlier...)
 			}
-			var bearing []fix
-			for silent := range l.placedSilences(id, l.subregion(home).Tracks[member], window) {
-				if silent.before != nil {
-					bearing = append(append(bearing, *silent.before), silent.earlier...)
-				}
-			}
-			for _, f := range l.recorded[id] {
-				if slices.Contains(bearing, f) {
-					all = append(all, Sighting{id, f})
-				}
+		}
+		for _, f := range l.recorded[id] {
+			if slices.Contains(bearing, f) {
+				all = append(all, Sighting{id, f})
 			}
 		}
 	}
