@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/shard/budget"
 )
@@ -22,7 +23,9 @@ const (
 	// priceOfBatch and priceOfReport are for writing them, and at control for entering and judging them.
 	priceOfBatch  = 40 * time.Microsecond
 	priceOfReport = 20 * time.Microsecond
+	// priceOfDigest is for checking and entering a carried one, and priceOfRepeat for seeing whether it has come before.
 	priceOfDigest = 10 * time.Microsecond
+	priceOfRepeat = 500 * time.Nanosecond
 	// priceOfUpkeep is for each subregion in each second, and priceOfAside for each piece of background work.
 	priceOfUpkeep = 100 * time.Microsecond
 	priceOfAside  = 200 * time.Microsecond
@@ -53,9 +56,22 @@ func (p *process) chargeReceived(m *message.Message) {
 	case m.Inquiry != nil:
 		p.charge(priceOfSigning)
 	case m.Carried != nil:
-		p.charge(time.Duration(len(m.Carried)) * priceOfDigest)
+		p.chargeDigests(m.Carried)
 	case p.addr.Role == message.Storage:
 		p.charge(time.Duration(len(m.SignedBatches())) * (priceOfChecking + priceOfBatch))
+	}
+}
+
+// chargeDigests is for those that were carried along the levee. Most come out at several nodes, and control checks only the first.
+func (p *process) chargeDigests(load []report.Carried) {
+	if p.core == nil {
+		return
+	}
+	for _, c := range load {
+		if p.charge(priceOfRepeat); !p.core.digests.Has(c) {
+			p.core.digests.Note(c)
+			p.charge(priceOfDigest)
+		}
 	}
 }
 

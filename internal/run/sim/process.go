@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/internal/platform/disk"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/proto/signedlog"
 	"example.com/levee/internal/proto/transceiver"
@@ -99,7 +100,7 @@ func (p *process) boot() {
 	p.running, p.unplugged, p.tickAt = true, false, roster.Never
 	p.life++
 	if p.budget > 0 {
-		p.core = &processor{share: p.budget}
+		p.core = &processor{share: p.budget, digests: report.Repeats{Size: 1 << 14}}
 		p.mark()
 	}
 	p.standbys = nil

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"example.com/levee/internal/proto/report"
 	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/shard/budget"
 )
@@ -47,6 +48,8 @@ type processor struct {
 	// lag is how long the latest marks waited, as it fades. markedAt is when the one that waits was due, or 0.
 	lag      time.Duration
 	markedAt roster.Time
+	// digests has the carried ones that have been paid for.
+	digests report.Repeats
 }
 
 type job struct {
