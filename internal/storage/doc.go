@@ -47,6 +47,8 @@
 // again once the control center has read the backlog. While all of a subregion's holders are out, operators' actions
 // are confirmed on two replicas' disks instead, except for an enrolment.
 //
+// A node that was held up for 3 s or more logs each reading of that time once too: see waking.go.
+//
 // # Noticing a cut
 //
 // A cut of the backhaul shows at the next query. A node also calls itself impaired while both backups are down, or

@@ -35,10 +35,23 @@ func (g *floodGauge) count(now steady.Time) {
 	g.perSecond, g.at = g.rate(now)+1/floodMemory.Seconds(), now
 }
 
+func (n *Node) inDeepFlood() bool {
+	readings := float64(n.Plan.Sensors[n.Index]) / n.Plan.Period.Seconds()
+	return n.flood.rate(n.now) >= max(deepFlood, deepShare*readings)
+}
+
+// sharesNextBatch reports whether a repeat, which might otherwise have a batch at once, waits for the next that a first sending
+// brings. A deep flood has one or two of those a second. A pack from a sensor's backlog is late anyway. Resends and
+// couriers' reports wait only while batches are slow, since nearly all of them then come for want of a receipt.
+func (n *Node) sharesNextBatch(h *report.Header) bool {
+	repeat := h.Attempt > 0 || !h.HasReading
+	slow := n.now < n.slowUntil || n.stuck() != nil
+	return repeat && (slow || h.Attempt >= report.Recalled) && n.inDeepFlood()
+}
+
 // gathersUntil returns how long an alarming reading may wait for others. No clock makes that longer than FloodWait.
 func (n *Node) gathersUntil(h *report.Header) steady.Time {
-	readings := float64(n.Plan.Sensors[n.Index]) / n.Plan.Period.Seconds()
-	if h.Attempt > 0 || n.flood.rate(n.now) < max(deepFlood, deepShare*readings) {
+	if h.Attempt > 0 || !n.inDeepFlood() {
 		return n.now
 	}
 	age := max(0, n.leveeTime().Sub(n.Plan.TimeOf(h.Slot)))

@@ -59,3 +59,50 @@ func TestOnlyInADeepFloodDoAlarmingReadingsShareBatchesAndNoneWaitsBeyondItsAge(
 		}
 	}
 }
+
+// deepen has the node hear enough alarming readings for a deep flood, and has their batches confirmed after a delay.
+func (r *rig) deepen(delay time.Duration) {
+	for i := range r.plan.Members(self) {
+		if x := r.reading(self, i); r.plan.Kind(x.Sensor) == roster.Pressure {
+			x.Value = 2000
+			r.node.Hear(r.now, r.seal(x))
+		}
+	}
+	for end := r.now.Add(time.Second); r.now < end; {
+		for _, b := range r.wait(10 * time.Millisecond) {
+			r.wait(delay)
+			r.confirm(b)
+		}
+	}
+}
+
+func TestInADeepFloodARepeatHasABatchAtOnceOnlyIfThatCanHelp(t *testing.T) {
+	for name, tc := range map[string]struct {
+		flood   bool
+		late    time.Duration
+		attempt uint8
+		atOnce  bool
+	}{
+		"a resend":                      {flood: true, attempt: 1, atOnce: true},
+		"a resend behind a slow batch":  {flood: true, late: time.Second, attempt: 1},
+		"a pack from the backlog":       {flood: true, attempt: report.Recalled},
+		"such a pack without any flood": {attempt: report.Recalled, atOnce: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			if tc.flood {
+				r.deepen(tc.late)
+			}
+			r.wait(time.Second)
+			x := r.alarming(self)
+			x.Attempt = tc.attempt
+			r.node.Hear(r.now, r.seal(x))
+			if atOnce := len(r.wait(time.Millisecond)) > 0; atOnce != tc.atOnce {
+				t.Errorf("flushed at once: %v", atOnce)
+			}
+			if !tc.atOnce && len(r.wait(roster.ResendWait)) == 0 {
+				t.Error("it waits for longer than an ordinary resend")
+			}
+		})
+	}
+}

@@ -54,6 +54,7 @@ type intake struct {
 	lateness
 	preference
 	outage
+	waking
 }
 
 // recentReports lets a repeated report be answered without being logged again. It is only a
@@ -140,7 +141,7 @@ func (n *Node) accept(h report.Header, encoded []byte, via int) *entry {
 			return nil
 		}
 	}
-	if !n.accepting() || n.cutOff() && !n.takeWhileCutOff(e) {
+	if !n.accepting() || via == n.Index && !n.takeOnWaking(e) || n.cutOff() && !n.takeWhileCutOff(e) {
 		return nil
 	}
 	n.join(e)
@@ -192,6 +193,8 @@ func (n *Node) flushBy(h *report.Header) steady.Time {
 	switch {
 	case n.cutOff(): // nobody is there to hurry for
 	case h.Rider(): // its head sets the time
+	case n.sharesNextBatch(h):
+		return n.now.Add(roster.ResendWait)
 	case !h.HasReading:
 		return max(soonest, n.now.Add(flushDigestsAfter))
 	case h.Alarming(n.Plan):

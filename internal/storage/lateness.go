@@ -24,6 +24,8 @@ type lateness struct {
 	measureAt steady.Time
 	// queuedUntil is how long the last batch that came through a queue shows that there is one.
 	queuedUntil steady.Time
+	// slowUntil is the same, but a quick batch in between does not end it.
+	slowUntil steady.Time
 	// lastConfirmed is the ticket of the newest flight that a backup has confirmed.
 	lastConfirmed uint64
 	// hopeAt is when shares last came, for any batch, or the node got a new leader.
@@ -45,6 +47,7 @@ func (l *lateness) stuckAfter() time.Duration { return 2*l.usual + steady.Moment
 func (n *Node) timeFlight(f *flight) {
 	if n.queuedUntil = 0; f.confirmedAt.Sub(f.flushedAt) > n.stuckAfter() {
 		n.queuedUntil = n.now.Add(steady.Lapse)
+		n.slowUntil = n.queuedUntil
 	}
 	if n.now >= n.measureAt {
 		n.delays.Add(n.now.Sub(f.flushedAt))

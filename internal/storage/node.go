@@ -157,6 +157,9 @@ func (n *Node) advance(hostNow roster.Time) {
 func (n *Node) pass(d time.Duration) {
 	before := n.now
 	n.now = n.now.Add(min(max(0, d), longestPause))
+	if n.now.Sub(before) >= steady.Lapse {
+		n.waking = waking{wokeAt: n.now, waited: map[report.Claim]roster.Value{}}
+	}
 	if n.now.Sub(before) > queuedFor {
 		n.backlogDated, n.backlogUntil = before.Add(queuedFor), n.now.Add(steady.Moment)
 		if n.unconfirmed != 0 { // no backup could be heard meanwhile

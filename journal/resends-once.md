@@ -1,0 +1,45 @@
+# What a node logs after a stall
+
+## The problem
+
+After 30 s of stalled storage in a flood, parts were `unavailable` for longer than the 30 s that an overload may last. [An earlier count](short-of-cpu.md#what-stands-in-the-way) said that control read four reports for each reading.
+
+We sorted every logged report and every charge of CPU by its cause, in virtual time. The network had 6 subregions with 95% of pressures alarming, and control had 1.2 times the CPU that the flood needs. There were three causes.
+
+1. **The radio goes on taking frames while its node is stopped.** The node woke to every resend and every courier's report of the stall. The leader's probes had waited too, so it did not count itself cut off, and logged them all: about 5,000 reports for 1,200 readings.
+2. **A repeat of an alarming reading had a batch to itself.** By the simulator's prices a batch costs control as much as some 18 reports. A deep flood makes two a second at each node, and the repeats made three or four. That is what kept a pause of control going.
+3. **The simulator overcharged.** It took 10 µs for each carried digest, and a quarter of the leader's CPU went on them for 50 s. But about ten in eleven have come before, and for those control only looks in a map. They now cost 0.5 µs, which is an estimate. This changes the model and not the product, so it is counted apart below.
+
+## The design
+
+- **A node that was held up for 3 s logs each reading of that time once,** for the 3 s in which it reads what has waited. It passes over a courier's report only if it has logged that reading. Another value of the slot is logged, and so is every sending of a later reading, since the detector counts those.
+- **In a deep flood a repeat shares the next batch,** for 1 s at most. A pack from a backlog always does. A resend or a courier's report does only for 3 s after a batch has stood in a queue.
+
+A node cannot check a report's tag, so a forgery can take a true report's place. What is passed over gets no answer, so its sensor keeps it and sends it again, as if the node had been off. The resends that are left out have the same witness records as the sending that is logged.
+
+## What each part gains
+
+These are the seconds until no part is `unavailable` and no query fails, in steps of 5 s, for one seed.
+
+| | 30 s of stalled storage | All links cut for 60 s |
+|---|--:|--:|
+| Before | 55 | 45 |
+| Only the simulator's price put right | 35 | 40 |
+| … and each reading logged once | 15 | 40 |
+| … and packs share batches | 15 | 35 |
+
+These are four seeds of 8 subregions each, with the new price, after a pause of both replicas.
+
+| | Paused for 20 s | For 60 s |
+|---|---|---|
+| Before | 10, 15, 16, 26 | 25, 31, 34, 36 |
+| Packs share batches | 10, 16, 22, 26 | 21, 26, 27, 28 |
+| **… and resends and couriers do while batches are slow** | **1, 2, 2, 14** | |
+| … or they do for 3 s after any wait note | 2, 2, 4, 8 | 17, 25, 25, 26 |
+| … or only resends do, after a wait note | 8, 8, 15, 28 | 21, 22, 25, 27 |
+| … or all batches keep 1 s apart while they are slow | 2, 8, 9, 20 | 19, 21, 21, 23 |
+| … or a primary does not adopt a reading that it has given a wait note | 6, 15, 16, 17 | 21, 21, 25, 26 |
+
+One lost packet brings a wait note, so going by those changed a healthy flood on `storm-cellular`: its worst time to surface went from 2.8 to 3.2 s, in one run. Going by the queue left it as it was.
+
+I expected most from not adopting a backup's copy, since each late reading is logged three times. It gained next to nothing, and it would let a forgery keep a true reading from its primary. The count of batches matters, and that of reports far less.
