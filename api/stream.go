@@ -73,12 +73,15 @@ const (
 	LabelEvent  = "label"
 )
 
-// Event is one event of a stream. Exactly one field is set.
+// Event is one event of a stream. Exactly one of Answer, Change and Label is set.
 type Event struct {
 	// Answer comes first, and again after a break. It replaces all that went before.
 	Answer *Answer
 	Change *Change
 	Label  *Labeling
+	// Broke comes with an Answer after a break. The Go client says in it why the stream left
+	// its server, and then why each further try failed, up to the first ten.
+	Broke []string `json:",omitempty"`
 }
 
 // Entries are an answer's three lists, in an answer's order.

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -38,8 +39,9 @@ const (
 	// degradedStay is how long to stay with a degraded server after trying another.
 	degradedStay = 5 * time.Second
 	// No row comes while a stream moves, and a flooded nation's first answer takes many seconds. So it leaves a degraded server
-	// only once that has been so for degradedPerMove times as long as its first answer took.
-	degradedPerMove = 10
+	// only once that has been so for degradedPerMove times as long as its first answer took. An answer that has grown
+	// since counts degradedPerSize times, which for a flooded nation is 10 s: the server may be bringing no rows at all.
+	degradedPerMove, degradedPerSize = 10, 3
 )
 
 var (
@@ -61,7 +63,7 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// A first answer may be slow by nature, so each failure gives the next longer.
-	quiet := time.AfterFunc(min(giveUpAfter, api.LabelPatience+time.Duration(f.failures-1)*time.Second), func() { cancel(errQuiet) })
+	quiet := time.AfterFunc(min(giveUpAfter, api.LabelPatience+f.size.extraWait()+time.Duration(f.failures-1)*time.Second), func() { cancel(errQuiet) })
 	defer quiet.Stop()
 	var asked atomic.Pointer[time.Time]
 	asked.Store(new(time.Now()))
@@ -80,7 +82,7 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 		if alone || time.Since(f.leftQuiet) < longestQuiet {
 			return longestQuiet
 		}
-		return streamQuiet
+		return min(longestQuiet, streamQuiet+f.size.extraWait())
 	}
 	stay := unlabelledStay + rand.N(2*unlabelledStay)
 	unlabelled := time.AfterFunc(math.MaxInt64, func() {
@@ -104,7 +106,8 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 	comparing, held := f.comparing(), []api.Event(nil)
 	// It goes on reading a degraded server until there is another to try.
 	var degraded *api.Labeling
-	var moveTakes time.Duration
+	// slowFirst is how much longer than usual the first answer took.
+	var slowFirst time.Duration
 	stayOn := func() {}
 	defer func() {
 		if stayOn(); errors.Is(context.Cause(ctx), errDegraded) {
@@ -121,16 +124,18 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 			case errors.Is(cause, errTooLarge), errors.Is(cause, errAway):
 				return cause
 			case errors.Is(cause, errQuiet):
-				f.leftQuiet = time.Now()
+				f.leftQuiet, err = time.Now(), cause
 			case errors.Is(cause, errUnlabelled):
-				f.leftUnlabelled = time.Now()
+				f.leftUnlabelled, err = time.Now(), cause
 			}
 			return fmt.Errorf("the stream broke: %w", err)
 		}
 		if opening.Stop() {
-			moveTakes = time.Since(responded)
-			overdue.allow(moveTakes)
+			slowFirst = max(0, time.Since(responded)-firstWait)
 			unlabelled.Reset(giveUpAfter + 2*time.Since(lag.began)) // a slow first answer leaves more to catch up on
+		}
+		if f.size.add(e); e.Answer != nil {
+			e.Broke = slices.Clip(f.broke)
 		}
 		if e.Answer != nil && f.id == "" && f.broken {
 			f.missStart(e.Answer)
@@ -159,11 +164,11 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 			case late > lateLabel:
 				continue
 			}
-			unlabelled.Reset(stay)
+			unlabelled.Reset(stay + f.size.extraWait())
 			if !f.handLabel(ctx, e.Label, lateLabel-late) {
 				continue
 			}
-			if overdue.labelled(); !e.Label.Degraded {
+			if overdue.labelled(max(slowFirst, f.size.extraWait())); !e.Label.Degraded {
 				s.noteServed()
 			}
 		} else if !f.hand(ctx, arrival{event: e}) {
@@ -177,7 +182,8 @@ func (f *follower) follow(ctx context.Context, s *server) (why error) {
 		case degraded == nil || degraded.Doubts != e.Label.Doubts:
 			stayOn()
 			degraded = &api.Labeling{Doubts: e.Label.Doubts}
-			stayOn = f.scout(ctx, s, degraded.Doubts.KeepShard(), degradedPerMove*max(0, moveTakes-firstWait), func() { cancel(errDegraded) })
+			pause := max(degradedPerMove*slowFirst, degradedPerSize*f.size.extraWait())
+			stayOn = f.scout(ctx, s, degraded.Doubts.KeepShard(), pause, func() { cancel(errDegraded) })
 		}
 	}
 }

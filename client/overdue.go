@@ -50,11 +50,9 @@ func (f *follower) watchOverdue(ctx context.Context, s *server, leave func()) *o
 	return o
 }
 
-// allow has the stream wait for a label for as long as it would take to move, beyond the usual first answer.
-func (o *overdue) allow(moveTakes time.Duration) { o.extra += max(0, moveTakes-firstWait) }
-
 // labelled allows the next label a round trip more, since it may have to wait for a storage node that has just died.
-func (o *overdue) labelled() {
+// It also waits for as long as a move would cost.
+func (o *overdue) labelled(moveCosts time.Duration) {
 	o.labels.Add(1)
-	o.timer.Reset(max(streamQuiet+o.extra+o.client.RoundTrip(), time.Until(o.from)))
+	o.timer.Reset(max(streamQuiet+o.extra+moveCosts+o.client.RoundTrip(), time.Until(o.from)))
 }

@@ -178,6 +178,9 @@ type follower struct {
 	// began is when it first tried, and broken says that a try has ended since.
 	began  time.Time
 	broken bool
+	// broke is for the next answer's Broke.
+	broke []string
+	size  answerSize
 	// heldUp is how long the present connection has waited for the caller to take its events.
 	heldUp time.Duration
 }
@@ -203,6 +206,9 @@ const (
 	overloadPause = 2 * time.Second
 )
 
+// mostBroke bounds an event's Broke.
+const mostBroke = 10
+
 func (f *follower) run(ctx context.Context) {
 	for {
 		pause, answered, labelled := retryPause, false, false
@@ -218,7 +224,11 @@ func (f *follower) run(ctx context.Context) {
 			err := f.follow(ctx, s)
 			f.broken, labelled = true, labelled || f.failures == 0
 			answered = answered || f.failures == 0 || refused(err)
-			if ctx.Err() != nil || !f.hand(ctx, arrival{err: fmt.Errorf("%s: %w", s.base, err)}) || final(err) {
+			why := fmt.Errorf("%s: %w", s.base, err)
+			if len(f.broke) < mostBroke {
+				f.broke = append(f.broke, why.Error())
+			}
+			if ctx.Err() != nil || !f.hand(ctx, arrival{err: why}) || final(err) {
 				return
 			}
 			if errors.Is(err, errAway) {
@@ -252,6 +262,9 @@ func (f *follower) hand(ctx context.Context, a arrival) bool {
 	defer func() { f.heldUp += time.Since(began) }()
 	select {
 	case f.arrivals <- a:
+		if a.event.Answer != nil {
+			f.broke = nil
+		}
 		return true
 	case <-ctx.Done():
 		return false

@@ -1,8 +1,6 @@
 package check
 
 import (
-	"slices"
-
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
 	"example.com/levee/internal/proto/roster"
@@ -12,9 +10,12 @@ import (
 type Streams struct {
 	// Held counts the streams that had a label. Breaks counts the times that one
 	// began again with a whole answer, and Errors those that it went without.
-	Held   int               `json:"held"`
-	Breaks int               `json:"breaks"`
-	Errors map[string]int    `json:"errors"`
+	Held   int            `json:"held"`
+	Breaks int            `json:"breaks"`
+	Errors map[string]int `json:"errors"`
+	// Left counts why streams left their servers, and Tries why they then failed to begin at another.
+	Left   map[string]int    `json:"left,omitempty"`
+	Tries  map[string]int    `json:"failed_tries,omitempty"`
 	Labels map[api.Label]int `json:"labels"`
 	// Push is the time from taking a reading until a change first brought it or its
 	// band. Spacing is that between a stream's labels, and Age that since `asked`.
@@ -28,7 +29,7 @@ type Streams struct {
 
 // NewStreams returns Streams that has measured nothing.
 func NewStreams() Streams {
-	return Streams{Errors: map[string]int{}, Labels: map[api.Label]int{}, labelled: map[string]roster.Time{}}
+	return Streams{Errors: map[string]int{}, Left: map[string]int{}, Tries: map[string]int{}, Labels: map[api.Label]int{}, labelled: map[string]roster.Time{}}
 }
 
 // Add measures one event, unless it is a viewer's: a crowd may rightly be turned away.
@@ -43,6 +44,13 @@ func (s *Streams) Add(e *loadgen.Streamed) {
 		note(s.Errors, e.Error)
 	case event.Answer != nil:
 		s.Breaks += count(held)
+		for i, why := range event.Broke {
+			if i == 0 && held {
+				note(s.Left, why)
+			} else {
+				note(s.Tries, why)
+			}
+		}
 	case event.Change != nil:
 		s.addChange(event.Change, e.Received.Stamp())
 	default:
@@ -57,8 +65,16 @@ func (s *Streams) Add(e *loadgen.Streamed) {
 }
 
 func (s *Streams) addChange(c *api.Change, received api.Time) {
+	type slot struct {
+		sensor int
+		taken  api.Time
+	}
+	wasPending := make(map[slot]bool, len(c.Gone.Pending))
+	for _, p := range c.Gone.Pending {
+		wasPending[slot{p.Sensor, p.Time}] = true
+	}
 	add := func(sensor int, taken api.Time) {
-		if !slices.ContainsFunc(c.Gone.Pending, func(p api.Pending) bool { return p.Sensor == sensor && p.Time == taken }) {
+		if !wasPending[slot{sensor, taken}] {
 			s.Push.Add(between(taken, received))
 		}
 	}
@@ -73,6 +89,8 @@ func (s *Streams) addChange(c *api.Change, received api.Time) {
 func (s *Streams) merge(o *Streams) {
 	s.Held, s.Breaks = s.Held+o.Held, s.Breaks+o.Breaks
 	addCounts(s.Errors, o.Errors)
+	addCounts(s.Left, o.Left)
+	addCounts(s.Tries, o.Tries)
 	addCounts(s.Labels, o.Labels)
 	s.Push.Merge(&o.Push)
 	s.Spacing.Merge(&o.Spacing)

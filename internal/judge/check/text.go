@@ -32,6 +32,12 @@ func (r *Result) Details() string {
 	for _, text := range commonest(r.Streams.Errors) {
 		fmt.Fprintf(&b, "%d times in streams: %s\n", r.Streams.Errors[text], text)
 	}
+	for _, text := range commonest(r.Streams.Left) {
+		fmt.Fprintf(&b, "%d times a stream left %s\n", r.Streams.Left[text], text)
+	}
+	for _, text := range commonest(r.Streams.Tries) {
+		fmt.Fprintf(&b, "%d times a stream could not begin at %s\n", r.Streams.Tries[text], text)
+	}
 	for _, text := range commonest(r.Reasons) {
 		fmt.Fprintf(&b, "%d healthy parts were %s\n", r.Reasons[text], text)
 	}

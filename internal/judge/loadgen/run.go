@@ -123,16 +123,17 @@ func Run(ctx context.Context, o Options) error {
 		}
 		return r.observe(ctx, sent, observations)
 	})
-	// A stream's events must stay in order, so they have a recording to themselves.
-	events := make(chan arrival, 1024)
-	group.Go(func() error { return r.record("-streams"+ExchangesSuffix, events) })
 	streaming, endStreams := context.WithCancel(ctx)
 	streams := slices.DeleteFunc(generator.Streams(), func(s Stream) bool { return !o.plays(s.Query.Asker) })
-	group.Go(func() error {
-		defer close(events)
-		r.hold(streaming, streams, events)
-		return nil
-	})
+	for suffix, together := range byRecording(streams) {
+		events := make(chan arrival, mostUnrecorded)
+		group.Go(func() error { return r.record(suffix+ExchangesSuffix, events) })
+		group.Go(func() error {
+			defer close(events)
+			r.hold(streaming, together, events)
+			return nil
+		})
+	}
 	var calling sync.WaitGroup
 	if o.plays(Center) {
 		calling.Go(func() { r.call(ctx, generator.Calls(), exchanges) })

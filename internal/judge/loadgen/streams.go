@@ -35,6 +35,8 @@ type Stream struct {
 	At, For time.Duration `json:"-"`
 	// Recorded says that its events go to the checker.
 	Recorded bool `json:"-"`
+	// nth is its place among the load's streams, and chooses its client.
+	nth int
 }
 
 // Streamed is what a stream's client got at one moment: an Event or an Error.
@@ -90,12 +92,27 @@ func (g *Generator) Streams() (streams []Stream) {
 	return streams
 }
 
+// byRecording groups streams by the ends of their recordings' names. A stream's events must stay in order, so they share none with
+// the queries. A nation's first answer takes seconds to record, and must not keep other streams from being read. So each of those has its own.
+func byRecording(streams []Stream) map[string][]Stream {
+	groups := map[string][]Stream{}
+	for n, s := range streams {
+		suffix := "-streams"
+		if s.Query.Asker == Center && s.Recorded {
+			suffix = fmt.Sprint("-center-", n, suffix)
+		}
+		s.nth = n
+		groups[suffix] = append(groups[suffix], s)
+	}
+	return groups
+}
+
 // hold keeps the streams open until their time is up or ctx ends.
 func (r *runner) hold(ctx context.Context, streams []Stream, out chan<- arrival) {
 	var held sync.WaitGroup
 	defer held.Wait()
 	start, opens := time.Now(), time.Duration(0)
-	for n, s := range streams {
+	for _, s := range streams {
 		opens = max(s.At, opens+openEvery)
 		if !sleepUntil(ctx, start.Add(opens)) {
 			return
@@ -108,7 +125,7 @@ func (r *runner) hold(ctx context.Context, streams []Stream, out chan<- arrival)
 				ctx, cancel = context.WithDeadline(ctx, start.Add(s.At+s.For))
 				defer cancel()
 			}
-			r.follow(ctx, r.clients.of(s.Query.Asker, s.Query.Subregions, n), s, out)
+			r.follow(ctx, r.clients.of(s.Query.Asker, s.Query.Subregions, s.nth), s, out)
 		})
 	}
 }

@@ -34,6 +34,9 @@ func newMemory(l Limits) memory {
 
 // hold sets what a request keeps.
 func (m *memory) hold(p *Permit, bytes int64) error {
+	if p.exempt {
+		return nil
+	}
 	p.wanted = max(bytes, p.setAside)
 	if p.wanted <= p.bytes {
 		m.set(p, p.wanted)

@@ -42,8 +42,8 @@ type Permit struct {
 	// interrupt is set while it sends, and sending is how long it did so before.
 	interrupt func()
 	sending   time.Duration
-	// standing is set by Stand.
-	standing bool
+	// standing is set by Stand, and exempt by Exempt.
+	standing, exempt bool
 	// cut is set once its memory has gone to another. It can then only leave, or call AwaitMemory.
 	cut bool
 }
@@ -175,11 +175,11 @@ func (p *Permit) Keep(bytes int64) error {
 	return nil
 }
 
-// Exempt stops charging for the request's memory, so that no other can cut it off. It is for one that is limited in some other way.
+// Exempt stops charging for the request's memory from here on, so that it is neither refused any nor cut off. It is for one that is limited in some other way.
 func (p *Permit) Exempt() {
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
-	p.kept = 0
+	p.kept, p.exempt = 0, true
 	p.gate.memory.set(p, 0)
 }
 

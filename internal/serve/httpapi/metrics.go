@@ -14,6 +14,7 @@ import (
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm/webhook"
 	"example.com/levee/internal/serve/peer"
+	"example.com/levee/internal/serve/stream"
 )
 
 type metrics struct {
@@ -23,6 +24,7 @@ type metrics struct {
 	answers       map[api.Label]prometheus.Counter
 	shardFailures prometheus.Counter
 	deliveries    *prometheus.CounterVec
+	lostLabels    *prometheus.CounterVec
 }
 
 func newMetrics(s *Server) *metrics {
@@ -42,6 +44,7 @@ func newMetrics(s *Server) *metrics {
 		answers:       map[api.Label]prometheus.Counter{},
 		shardFailures: counters("levee_shard_failures_total", "Requests to another shard that none of its replicas served.").WithLabelValues(),
 		deliveries:    counters("levee_webhook_deliveries_total", "Attempts to deliver an alarm to the webhook.", "outcome"),
+		lostLabels:    counters("levee_stream_labels_lost_total", "Rounds of streams that gave no label in time, by the cause.", "why"),
 	}
 	m.gauge("levee_ready", "1 while this process passes /readyz.", func() int { return map[bool]int{true: 1}[s.Ready()] })
 	m.gauge("levee_subregions", "Subregions of the whole levee, in every shard.", s.Plan.Subregions)
@@ -56,6 +59,9 @@ func newMetrics(s *Server) *metrics {
 	}
 	for _, outcome := range []webhook.Outcome{webhook.Delivered, webhook.Failed, webhook.Refused} {
 		m.deliveries.WithLabelValues(string(outcome)) // so that a rate shows the first
+	}
+	for _, why := range stream.Losses {
+		m.lostLabels.WithLabelValues(string(why))
 	}
 	return m
 }

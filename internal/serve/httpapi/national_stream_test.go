@@ -53,3 +53,28 @@ func TestShardsThatShedEverythingElseStillServeTheNationsStream(t *testing.T) {
 		return labelled(u) && !slices.ContainsFunc(u.Answer.Subregions, func(p api.Part) bool { return query.Unanswered(p) != isShedding(p.Subregion) })
 	})
 }
+
+func TestOthersAnswersTakeNoMemoryFromTheNationsStream(t *testing.T) {
+	t.Parallel()
+	w := newNation(t, 5)
+	w.hurry.Store(int64(2 * time.Millisecond))
+	q := api.StreamQuery{Query: api.Query{Kind: "pressure", Last: time.Minute}}
+	standing := w.follow(w.viaGateway(0, operatorToken), q)
+	standing("a label", labelled)
+
+	for i := range w.gateways {
+		g := &w.gateways[i]
+		full := must(g.gate.Enter(admit.Client{Name: "other", Duty: true}))
+		defer full.Leave()
+		if err := full.Stand(g.Limits.Bytes); err != nil {
+			t.Fatal(err)
+		}
+	}
+	filled := w.gateways[0].Now().Stamp()
+	if _, text := w.requestGateway(0, http.MethodGet, "/v1/readings?"+firstMinute().Values().Encode(), operatorToken, ""); !strings.Contains(text, api.OverloadProblem) {
+		t.Fatalf("a query on duty is not refused: %.300s", text)
+	}
+	standing("a label since", func(u client.Update) bool { return labelled(u) && u.Event.Label.Asked > filled })
+	q.Last *= 2
+	w.follow(w.viaGateway(1, operatorToken), q)("a new stream's label", labelled)
+}

@@ -50,7 +50,12 @@ func (h streamHost) StreamOf(q api.Query) uint32 {
 	return resume.StreamOf(h.s.Plan.ID(), int(h.s.Revisions.State().Era), q)
 }
 
-func (h streamHost) NoteRefusal() { h.s.refusals.last.Store(new(time.Now())) }
+func (h streamHost) NoteLoss(why stream.Loss) {
+	h.s.metrics.lostLabels.WithLabelValues(string(why)).Inc()
+	if why != stream.Unsent {
+		h.s.refusals.last.Store(new(time.Now()))
+	}
+}
 
 func (h streamHost) Footprint(a *api.Answer) int64 { return footprint(a) }
 
@@ -75,7 +80,9 @@ func (h streamHost) Ask(ctx context.Context, who admit.Client, q query.Query, du
 	if err != nil {
 		return stream.Answer{}, err
 	}
-	c.due = due
+	if c.due = due; who.Essential {
+		c.permit.Exempt() // vital feeds are few, and so are the rounds of each
+	}
 	a, err := h.s.answer(c, q)
 	if err != nil {
 		c.leave()

@@ -35,6 +35,8 @@ type feed struct {
 	// national and vital are as in national.go.
 	national bool
 	vital    atomic.Bool
+	// roomTaken is set while a reader of a vital feed is sent a first answer that is not charged to it.
+	roomTaken atomic.Bool
 	// heard is signalled when the ledger has news, and wanted when a reader joins.
 	heard, wanted signal
 	// ended is closed once err is set.
@@ -66,6 +68,8 @@ type feed struct {
 	begun   time.Time
 	// cost is about how long the last one computed.
 	cost time.Duration
+	// overrun is as in national.go.
+	overrun time.Duration
 	// labelled is set once a round has been used.
 	labelled bool
 	// waiting is the readers that joined before a round now under way, and have had no answer

@@ -22,6 +22,22 @@ const (
 	tripsAllowed = 4
 )
 
+// Loss says why a round has given no label in time.
+type Loss string
+
+// The causes.
+const (
+	// Refused is for overload, here or at a shard.
+	Refused Loss = "refused"
+	// HeldUp says that the answer was too old when the feed came to it.
+	HeldUp Loss = "held-up"
+	// Unsent says that it became so while the feed found and encoded the change.
+	Unsent Loss = "unsent"
+)
+
+// Losses lists them.
+var Losses = []Loss{Refused, HeldUp, Unsent}
+
 // checkFresh refuses an answer that was held up in this process.
 func (f *feed) checkFresh(a *api.Answer) error {
 	if f.feeds.freshFor(a) < 0 {

@@ -70,8 +70,8 @@ type Host interface {
 	AdmitFeed(admit.Client) error
 	// Ask answers a query, and returns holding a core. due is as in a join.Joiner.
 	Ask(ctx context.Context, who admit.Client, q query.Query, due roster.Time) (Answer, error)
-	// NoteRefusal says that a round has been lost to overload.
-	NoteRefusal()
+	// NoteLoss says that a round has given no label in time.
+	NoteLoss(Loss)
 	// Footprint returns the memory that an answer keeps.
 	Footprint(*api.Answer) int64
 	// Follow reads a stream at another control process from an id on, over one connection. An error is the last.

@@ -116,7 +116,7 @@ func (h *testHost) Source(shard, _ int) int       { return h.plan.ReplicasOf(sha
 func (h *testHost) HasBetterSource(int, int) bool { return false }
 func (h *testHost) StreamOf(api.Query) uint32     { return 1 }
 func (h *testHost) AdmitFeed(admit.Client) error  { return nil }
-func (h *testHost) NoteRefusal()                  {}
+func (h *testHost) NoteLoss(Loss)                 {}
 func (h *testHost) Footprint(*api.Answer) int64   { return 0 }
 func (h *testHost) Patience() time.Duration       { return 3 * h.plan.Deadline }
 func (h *testHost) FarTrip() time.Duration        { return h.farTrip }

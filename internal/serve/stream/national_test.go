@@ -101,3 +101,41 @@ func TestARelayIsSentOnlyWhatItReads(t *testing.T) {
 		t.Errorf("of rows that have left, it is sent %+v", got)
 	}
 }
+
+func TestAFeedThatNeedsLongToMakeALabelWaitsLessForItsShards(t *testing.T) {
+	h, fs := newHost()
+	f := newIdleFeed(fs, standing(0, subregions-1))
+	// labelAge plays a round in which a shard is late, and whose label then takes some time to make.
+	labelAge := func(making time.Duration) time.Duration {
+		asked, allowed := h.now, f.timeForShards()
+		h.now = h.now.Add(allowed + making)
+		f.noteOverrun(asked.Stamp(), allowed)
+		return h.now.Sub(asked)
+	}
+	for _, c := range []struct{ making, age time.Duration }{
+		{usualOverrun, h.Patience() + usualOverrun},
+		{450 * time.Millisecond, h.Patience() + usualOverrun},
+		{900 * time.Millisecond, 2*h.plan.Deadline + 900*time.Millisecond},
+		{0, h.Patience()},
+	} {
+		for range 20 {
+			labelAge(c.making)
+		}
+		if got := labelAge(c.making); got != c.age {
+			t.Errorf("if a label takes %v to make, it leaves after %v, not %v", c.making, got, c.age)
+		}
+	}
+}
+
+func TestAVitalFeedHasRoomForOneFirstAnswerAtATime(t *testing.T) {
+	_, fs := newHost()
+	defer fs.EndAll(io.EOF)
+	national, duty := standing(0, subregions-1), admit.Client{Duty: true}
+	first, second, viewer := must(fs.Join(duty, national)), must(fs.Join(duty, national)), must(fs.Join(admit.Client{}, national))
+	if !first.takeRoom() || second.takeRoom() || viewer.takeRoom() {
+		t.Error("the room is not the first reader's alone")
+	}
+	if first.Leave(); !second.takeRoom() {
+		t.Error("a reader that has left keeps the room")
+	}
+}

@@ -82,6 +82,9 @@ func (r *Reader) Await(c Call) (*Opening, error) {
 	c.Permit.Vacate() // a crowd would otherwise leave no seat for the round that it waits for
 	select {
 	case o := <-r.opening:
+		if r.takeRoom() {
+			c.Permit.Exempt()
+		}
 		return o, o.admit(c)
 	case <-r.feed.ended:
 		return nil, r.feed.err
@@ -92,6 +95,7 @@ func (r *Reader) Await(c Call) (*Opening, error) {
 
 // Begin sends the first answer and, if that was slow, the events that queued behind it. Deliver sends the rest.
 func (r *Reader) Begin(c Call, o *Opening, conn Outlet, allowed func() bool) {
+	defer r.leaveRoom()
 	r.place.open(r.feed, o)
 	latest := time.Now().Add(longestOpening)
 	err := o.writeAnswer(c, conn, latest)

@@ -13,6 +13,8 @@ type Reader struct {
 	place  place
 	// opening gets the first events.
 	opening chan *Opening
+	// hasRoom is set by takeRoom.
+	hasRoom bool
 	// next is the first chunk that Begin has not sent. It is nil if the reader has gone.
 	next *chunk
 }
@@ -26,6 +28,7 @@ func (r *Reader) Deliver(conn Outlet, allowed func() bool) {
 
 // Leave gives up a reader's place. A feed ends with its last reader.
 func (r *Reader) Leave() {
+	r.leaveRoom()
 	f, fs := r.feed, r.feed.feeds
 	fs.mu.Lock()
 	defer fs.mu.Unlock()

@@ -21,6 +21,8 @@ type round struct {
 	held, heldGaps, sheets []sheet.Sheet
 	// mayOpen is set if its answer may be some reader's first.
 	mayOpen bool
+	// allowed is how long a national feed's may wait for its shards.
+	allowed time.Duration
 	answer  Answer
 	err     error
 }
@@ -68,7 +70,7 @@ func (f *feed) begin(ctx context.Context) {
 		f.waiting, f.joining = append(f.waiting, joined{f.joining, r.Round}), nil
 	}
 	f.feeds.mu.Unlock()
-	r.mayOpen = len(f.waiting) > 0
+	r.mayOpen, r.allowed = len(f.waiting) > 0, f.timeForShards()
 	who := f.client()
 	who.Round = f.labelled
 	go func() {
@@ -100,7 +102,7 @@ func (f *feed) ask(ctx context.Context, who admit.Client, r *round) (err error) 
 	if !s.ownsAll(q.Subregions) {
 		q.Held, q.HeldGaps = sheet.MarksOf(r.held), sheet.MarksOfEach(r.heldGaps)
 	}
-	if r.answer, err = s.Ask(ctx, who, q, f.dueAt(&q)); err != nil {
+	if r.answer, err = s.Ask(ctx, who, q, f.dueAt(&q, r.allowed)); err != nil {
 		return err
 	}
 	defer r.answer.Rest()
@@ -126,14 +128,16 @@ func (f *feed) finish(r round) error {
 	defer r.release()
 	f.rounds--
 	s, a, err := f.feeds, r.answer.Answer, r.err
+	loss := Refused
 	if err == nil && !f.name.relayed {
-		err = f.checkFresh(a)
+		defer f.noteOverrun(a.To, r.allowed)
+		loss, err = HeldUp, f.checkFresh(a)
 	}
 	if err != nil {
 		_, refused := errors.AsType[*admit.Refusal](err)
 		// Overload only costs labels. Ending the feed would have all its readers ask for whole answers.
 		if (refused || problems.OverloadIn(err) != nil) && f.labelled {
-			s.NoteRefusal()
+			s.NoteLoss(loss)
 			return f.holdMemory()
 		}
 		return err
@@ -164,6 +168,9 @@ func (f *feed) finish(r round) error {
 	f.labelledFrom.Store(new(r.sources))
 	if err := f.post(&marked, change); err != nil {
 		return err
+	}
+	if !marked.stale.IsZero() && time.Now().After(marked.stale) {
+		s.NoteLoss(Unsent)
 	}
 	f.open(r.Round, marked, openingStale)
 	return nil
