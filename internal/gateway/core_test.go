@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"testing"
@@ -560,5 +561,66 @@ func TestAWideRequestLosesLittleToAReplicaThatHasJustHung(t *testing.T) {
 	r.processes[2].hung = true
 	if took := r.askWide(5 * time.Second); slices.Max(took) > 100*time.Millisecond || slices.Max(took[1:]) > 2*usualWork {
 		t.Errorf("they took %v", took)
+	}
+}
+
+// askPatiently asks all of four shards 30 times a second, with the patience of a nation's `latest`.
+func (r *rig) askPatiently(length time.Duration, before func()) (all []*asking) {
+	const every, patience = time.Second / 30, 3500 * time.Millisecond
+	for range length / every {
+		before()
+		request := requestFor(0, 1, 2, 3)
+		request.Patience = patience
+		all = append(all, r.begin(request))
+		r.run(every)
+	}
+	r.run(patience + time.Second)
+	return all
+}
+
+func TestReplicasThatAreOverloadedAlikeAreNotBothAskedEverything(t *testing.T) {
+	r, random := newRig(4), rand.New(rand.NewPCG(1, 2))
+	all := r.askPatiently(time.Minute, func() {
+		for _, p := range r.processes[2:4] {
+			p.work = time.Second + time.Duration(random.Int64N(int64(time.Second/2)))
+		}
+	})
+	questions := len(r.processes[2].asked) + len(r.processes[3].asked)
+	t.Logf("%d requests were %d questions", len(all), questions)
+	if questions > len(all)*5/4 || slices.ContainsFunc(all, func(a *asking) bool { return a.Replies[1].Outcome != Answered }) {
+		t.Errorf("%d requests were %d questions, or one had no reply", len(all), questions)
+	}
+}
+
+func TestAReplicaThatSticksJustAfterARaceCostsNoReply(t *testing.T) {
+	for stuckAt := time.Second; stuckAt < 5*time.Second; stuckAt += 130 * time.Millisecond {
+		r := newRig(4)
+		began := r.now
+		all := r.askPatiently(8*time.Second, func() {
+			r.processes[2].work, r.processes[3].work = 600*time.Millisecond, 600*time.Millisecond
+			if r.now.Sub(began) >= stuckAt {
+				r.processes[2].work = time.Hour
+			}
+		})
+		if i := slices.IndexFunc(all, func(a *asking) bool { return a.Replies[1].Outcome != Answered }); i >= 0 {
+			t.Errorf("stuck from %v, request %d has %+v", stuckAt, i, all[i].Replies[1])
+		}
+	}
+}
+
+func TestASlowSecondOpinionSendsAWideRequestElsewhereOnlyIfTheLinkMayBeToBlame(t *testing.T) {
+	for _, tc := range []struct {
+		shards []int
+		trip   time.Duration
+		missed bool
+	}{{[]int{0, 1, 2, 3}, usualTrip, false}, {[]int{0, 1, 2, 3}, deadline / 2, true}, {[]int{0, 1}, usualTrip, true}} {
+		r := newRig(4)
+		r.processes[0].rank, r.processes[1].work, r.processes[1].trip = message.Behind, time.Minute, tc.trip
+		r.core.Watch(r.now, 0)
+		r.run(time.Minute)
+		a := r.begin(requestFor(tc.shards...))
+		if r.run(2 * patience); a.Replies[0].Outcome != Answered || a.Replies[0].MissedReplica != tc.missed {
+			t.Errorf("of shards %v, with a twin %v away, the reply is %+v", tc.shards, tc.trip, a.Replies[0])
+		}
 	}
 }

@@ -104,6 +104,8 @@ func (c *Core) callsFor(now steady.Time, l *leg, next *replica) bool {
 		return true // a pulse that is so late may no longer be true
 	case last.head != nil, next.pulse.Load == message.Overloaded:
 		return false // asking twice would only add to the load that makes replies late
+	case c.isSlowAlike(now, l):
+		return false
 	}
 	// By now the first has had time to wait out a dead storage node, and to do its share of the work for which the patience allows.
 	work := max(0, l.flight.request.Patience-silentAfterDeadlines*c.Deadline) / time.Duration(len(l.flight.legs))
@@ -281,7 +283,7 @@ func (c *Core) settle(now steady.Time, l *leg) {
 		if r.pulse.Rank != message.Asleep {
 			awake++
 		}
-		if r.pulse.Rank != message.Asleep && r.contact == answering {
+		if r.pulse.Rank != message.Asleep && r.contact == answering && c.isNoFaultOfLink(l, r) {
 			inTouch++
 		}
 		if r.contact == answering && r.pulse.Load == message.Overloaded {
@@ -289,10 +291,16 @@ func (c *Core) settle(now steady.Time, l *leg) {
 		}
 	}
 	l.reply.MissedReplica = l.reply.Outcome == Answered && l.reply.Head.Rank >= message.Behind && l.answered < awake
-	if l.flight.request.Limit > 0 && inTouch == awake {
+	if inTouch == awake {
 		l.reply.MissedReplica = false // it was too slow, and would have been so for any other gateway
 	}
 	if l.flight.noteSettled(now); l.flight.unsettled == 0 {
 		c.land(now, l.flight)
 	}
+}
+
+// isNoFaultOfLink reports whether a replica that answers its pulses would have given another gateway no better reply. Its
+// client would otherwise ask every gateway in turn, and each of them every shard. That is worth it only for a narrow request.
+func (c *Core) isNoFaultOfLink(l *leg, r *replica) bool {
+	return l.flight.request.Limit > 0 || l.flight.isWide() && r.delay < c.Deadline/2
 }

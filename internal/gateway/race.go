@@ -22,9 +22,11 @@ const (
 	outrunFor = 10 * time.Second
 )
 
+func (f *flight) isWide() bool { return len(f.request.Shares) >= wideRequest }
+
 // noteSettled is called as each leg ends.
 func (f *flight) noteSettled(now steady.Time) {
-	if f.unsettled--; len(f.legs) >= wideRequest && f.unsettled == len(f.legs)/2 {
+	if f.unsettled--; f.isWide() && f.unsettled == len(f.legs)/2 {
 		f.stragglesAt = now.Add(max(now.Sub(f.sentAt), worthAskingLag))
 	}
 }
@@ -36,7 +38,7 @@ func (l *leg) straggles(now steady.Time) bool {
 
 // watchEvery returns how often the leg's replicas are asked for their pulses.
 func (l *leg) watchEvery(now steady.Time) time.Duration {
-	if len(l.flight.request.Shares) >= wideRequest && !l.straggles(now) {
+	if l.flight.isWide() && !l.straggles(now) {
 		return watchWideEvery
 	}
 	return watchBusyEvery
@@ -52,6 +54,17 @@ func (l *leg) mayRace(now steady.Time, next *replica) bool {
 	}
 	first := l.asked[0]
 	return now >= first.racesAt && next.rank() <= first.rank() && !first.quickerThan(next, now, worthAskingLag)
+}
+
+// isSlowAlike reports whether a twin has just had a race that it has not won, so that even an overdue leg should not ask it yet.
+// When both replicas are overloaded every leg is overdue, and each would get all the shard's questions. The twin is still
+// asked while it has twice the time that a sound one needs, and at once for a request with a limit, which has none to spare.
+func (c *Core) isSlowAlike(now steady.Time, l *leg) bool {
+	request, first := l.flight.request, l.asked[0]
+	if !l.flight.isWide() || request.Limit > 0 || now >= first.racesAt || first.isOutrun(now) {
+		return false
+	}
+	return now.Sub(l.flight.sentAt) < request.Patience-2*c.Deadline
 }
 
 // beginRace notes that a second replica is asked.

@@ -55,6 +55,37 @@ func (r Reach) Reached() (shards []int) {
 	return slices.Compact(shards)
 }
 
+// Silent returns the processes that do not answer, in order.
+func (r Reach) Silent() (controls []int) {
+	for _, s := range r.States {
+		if s.Rank == message.Silent {
+			controls = append(controls, s.Control)
+		}
+	}
+	return controls
+}
+
+// TwinsAreLostToAll reports whether a shard has only one process that answers, and every witness has lost the others too. No other server
+// can then have a better reply. A witness that does not answer may be on the other side of a cut, together with them.
+func (r Reach) TwinsAreLostToAll(shard int, isWitness func(s State, shard int) bool) bool {
+	var witnesses, answering, silent []State
+	for _, s := range r.States {
+		switch {
+		case s.Rank == message.Asleep:
+		case s.Shard == shard && s.Rank == message.Silent:
+			silent = append(silent, s)
+		case s.Shard == shard:
+			answering = append(answering, s)
+		case isWitness(s, shard):
+			witnesses = append(witnesses, s)
+		}
+	}
+	mayReach := func(witness State) bool {
+		return witness.Rank == message.Silent || slices.ContainsFunc(silent, func(twin State) bool { return !slices.Contains(witness.Lost, twin.Control) })
+	}
+	return len(answering) == 1 && len(silent) > 0 && len(witnesses) > 0 && !slices.ContainsFunc(witnesses, mayReach)
+}
+
 // lost returns for how long each shard has been so that none of its processes serves, and one of them does not answer.
 func (r Reach) lost() map[int]time.Duration {
 	lost := map[int]time.Duration{}

@@ -139,3 +139,24 @@ func (s sites) checkWhoIsSentOn(t *testing.T, wanted []int) {
 		t.Fatalf("%+v, shards %v: every replica gives 503", s, wanted)
 	}
 }
+
+func TestATwinIsLostToAllOnlyIfEveryWitnessSaysSo(t *testing.T) {
+	isBeside := func(s State, _ int) bool { return s.Shard == 1 }
+	well, silent, hasLost := message.Pulse{}, message.Pulse{Rank: message.Silent}, message.Pulse{Lost: []int{1}}
+	for name, tc := range map[string]struct {
+		twin, near, far message.Pulse
+		lost            bool
+	}{
+		"it is dead":                    {silent, hasLost, hasLost, true},
+		"its site is cut off":           {silent, hasLost, silent, false},
+		"only some have lost it":        {silent, hasLost, well, false},
+		"it is back":                    {well, hasLost, hasLost, false},
+		"no witness is awake":           {silent, message.Pulse{Rank: message.Asleep}, message.Pulse{Rank: message.Asleep}, false},
+		"a witness has lost some other": {silent, hasLost, message.Pulse{Lost: []int{2}}, false},
+	} {
+		reach := Reach{States: []State{{Control: 0}, {Control: 1, Pulse: tc.twin}, {Control: 2, Shard: 1, Pulse: tc.near}, {Control: 3, Shard: 1, Pulse: tc.far}}}
+		if got := reach.TwinsAreLostToAll(0, isBeside); got != tc.lost {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}

@@ -100,6 +100,8 @@ type Pulse struct {
 	HasHistory bool
 	// Reaches has the shards of which its own core reaches a process that serves.
 	Reaches []int
+	// Lost has the control processes that its own core watches, and finds silent.
+	Lost []int
 }
 
 // Question asks one shard for something. The link and the gateway's core carry any kind alike.

@@ -100,7 +100,7 @@ func (s *Server) askShards(ctx context.Context, c *call, r *gateway.Request) (*g
 		switch {
 		case reply.Outcome != gateway.Answered:
 			s.peers.Failures.Inc()
-		case reply.MissedReplica && reply.Shard != s.shard:
+		case reply.MissedReplica && reply.Shard != s.shard && !s.twinsAreLostToAll(reply.Shard):
 			c.doubtedShards = append(slices.Clip(c.doubtedShards), reply.Shard)
 		}
 	}

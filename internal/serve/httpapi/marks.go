@@ -83,6 +83,11 @@ func (s *Server) mark(c *call, a *api.Answer) (status int) {
 // severed returns the other shards that this process has lost, but another may reach.
 func (s *Server) severed() []int { return s.fan.Reach().Severed(s.own.isWitness) }
 
+// twinsAreLostToAll reports whether every gateway lacks the same replicas of a shard, so that its client need not ask the others.
+func (s *Server) twinsAreLostToAll(shard int) bool {
+	return s.isGateway() && s.fan.Reach().TwinsAreLostToAll(shard, s.own.isWitness)
+}
+
 // listLacksShard reports whether a list is about a shard that another replica may reach. The status always is, since it says how the process fares.
 func (s *Server) listLacksShard(c *call, r route) bool {
 	severed := s.severed()

@@ -140,7 +140,8 @@ func (s *Server) headOf(c *call) message.Head {
 // Pulse implements frames.Shard.
 func (s shardEnd) Pulse() *message.Pulse {
 	pulse := s.pulses.Next(s.Now())
-	pulse.Reaches = s.fan.Reach().Reached()
+	reach := s.fan.Reach()
+	pulse.Reaches, pulse.Lost = reach.Reached(), reach.Silent()
 	switch {
 	case s.refusals.overloaded(time.Now()):
 		pulse.Load = message.Overloaded
