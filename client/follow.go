@@ -320,7 +320,8 @@ func readEvent(lines *bufio.Reader) (e api.Event, err error) {
 				e.Answer = new(api.Answer)
 				return e, notJSON(export.ReadJSON(value, e.Answer))
 			case api.ChangeEvent:
-				return e, Decode(value, &e.Change)
+				e.Change = new(api.Change)
+				return e, notJSON(export.ReadChange(value, e.Change))
 			case api.LabelEvent:
 				if err := Decode(value, &e.Label); err != nil {
 					return e, err

@@ -103,3 +103,28 @@ func BenchmarkALabelWhileFloodedShardsGiveOnlyNews(b *testing.B) {
 		feed.Confirm(feed.Begin(), a)
 	}
 }
+
+// BenchmarkARelayBeginsAgain is a national feed's work when a relay's first answer brings ten minutes of 100 subregions that have no link, with two rounds under way.
+func BenchmarkARelayBeginsAgain(b *testing.B) {
+	const subregions, unlinked = 1800, 100
+	plan, err := roster.NewPlan(roster.DefaultConfig(0, subregions))
+	if err != nil {
+		b.Fatal(err)
+	}
+	flood := flood{plan: plan, whole: map[[2]int]sheet.Sheet{}}
+	feed, a := Feed{Choice: &sheet.Choice{Plan: plan, Values: roster.AllValues}}, flood.at(roster.Time(time.Hour))
+	feed.Confirm(feed.Begin(), a)
+	var news api.Entries
+	for r := range feed.Snapshot().Rows() {
+		if r.Subregion < unlinked {
+			news.Readings = append(news.Readings, r)
+		}
+	}
+	for b.Loop() {
+		first, second := feed.Begin(), feed.Begin()
+		feed.Hear(news)
+		feed.Confirm(first, a)
+		feed.Confirm(second, a)
+	}
+	b.ReportMetric(float64(news.Len()), "rows")
+}

@@ -58,7 +58,7 @@ func (f *Feed) passedUnsent(from api.Time) *api.Entries {
 			passed.Readings, passed.Pending = append(passed.Readings, e.Readings...), append(passed.Pending, e.Pending...)
 		}
 	}
-	unsent := f.standing.changeFor(passed).Entries
+	unsent := f.standing.changeFor(passed, math.MinInt64, math.MinInt64).Entries
 	unsent.Readings = slices.Compact(unsent.Readings)
 	// The entries are in order of subregion.
 	subregion, gaps := -1, []api.Gap(nil)

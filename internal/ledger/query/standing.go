@@ -51,16 +51,17 @@ func (s *standing) release() {
 	spareLists.Put(&api.Answer{Subregions: s.Subregions, Gaps: excerpt.FreeGaps(s.Gaps), Pending: s.Pending, Readings: s.Readings})
 }
 
-// changeFor is api.Answer.ChangeFor.
-func (s *standing) changeFor(news api.Entries) api.Change {
-	unknown := api.Entries{Readings: slices.Grow([]api.Reading(nil), len(news.Readings))}
+// changeFor is api.Answer.ChangeFor, of the readings and the pending entries that were taken after two times.
+func (s *standing) changeFor(news api.Entries, readingsAfter, pendingAfter api.Time) api.Change {
+	const usual = 64 // a relay's first answer has thousands of times as many, and nearly all are known
+	unknown := api.Entries{Readings: slices.Grow([]api.Reading(nil), min(usual, len(news.Readings)))}
 	for _, r := range news.Readings {
-		if !s.cursor.AnyAt(r.Subregion, r.Sensor, r.Time, func(known api.Reading) bool { return known == r }) {
+		if r.Time > readingsAfter && !s.cursor.AnyAt(r.Subregion, r.Sensor, r.Time, func(known api.Reading) bool { return known == r }) {
 			unknown.Readings = append(unknown.Readings, r)
 		}
 	}
 	for _, p := range news.Pending {
-		if !s.cursor.AnyAt(p.Subregion, p.Sensor, p.Time, func(known api.Reading) bool { return p.Band.Holds(known.Value) }) {
+		if p.Time > pendingAfter && !s.cursor.AnyAt(p.Subregion, p.Sensor, p.Time, func(known api.Reading) bool { return p.Band.Holds(known.Value) }) {
 			unknown.Pending = append(unknown.Pending, p)
 		}
 	}
@@ -69,10 +70,8 @@ func (s *standing) changeFor(news api.Entries) api.Change {
 
 // add puts in the entries newer than after that it lacks, and stretches its window to hold them. It returns the change, or nil.
 func (s *standing) add(e api.Entries, after api.Time) *api.Change {
-	c := s.changeFor(e)
-	c.Readings = slices.DeleteFunc(c.Readings, func(r api.Reading) bool { return r.Time <= after })
 	// At or before the watermark a missing reading is a gap, which only an answer can explain.
-	c.Pending = slices.DeleteFunc(c.Pending, func(p api.Pending) bool { return p.Time <= max(after, s.Watermark) })
+	c := s.changeFor(e, after, max(after, s.Watermark))
 	for _, r := range c.Readings {
 		s.To = max(s.To, r.Time)
 	}

@@ -38,10 +38,31 @@ func readOwnJSON(text []byte, a *api.Answer) bool {
 		gaps, readings = make([]api.Gap, 0, bytes.Count(rest[:rows], []byte("}"))), make([]api.Reading, 0, bytes.Count(rest[rows:], []byte("}")))
 	}
 	var r entryReader
-	a.Gaps, rest = readList(rest, gaps, r.gap)
-	a.Pending, rest = readList(past(rest, `,"pending":`), pending, r.pending)
-	a.Readings, rest = readList(past(rest, `,"readings":`), readings, r.row)
+	e := api.Entries{Gaps: gaps, Pending: pending, Readings: readings}
+	rest = r.entries(rest, &e)
+	a.Gaps, a.Pending, a.Readings = e.Gaps, e.Pending, e.Readings
 	return string(rest) == "}\n" || string(rest) == "}"
+}
+
+// ReadChange is ReadJSON for the data of a stream's change. When links fail or return, one has megabytes, and a label waits behind it.
+func ReadChange(text []byte, c *api.Change) error {
+	if readOwnChange(text, c) {
+		return nil
+	}
+	*c = api.Change{}
+	return json.Unmarshal(text, c)
+}
+
+func readOwnChange(text []byte, c *api.Change) bool {
+	var r entryReader
+	*c = api.Change{}
+	rest := r.entries(past(bytes.TrimSpace(text), `{"gaps":`), &c.Entries)
+	rest = r.entries(past(rest, `,"gone":{"gaps":`), &c.Gone)
+	if late := past(rest, `},"late":{"gaps":`); late != nil {
+		c.Late = new(api.Entries)
+		rest = r.entries(late, c.Late)
+	}
+	return string(rest) == "}}"
 }
 
 // Each function below reads from the start of a text and returns the rest. If the text is
@@ -52,6 +73,14 @@ func past(text []byte, expected string) []byte {
 		return nil
 	}
 	return text[len(expected):]
+}
+
+// entries reads three lists into the room of e's, from after the name of the first.
+func (r *entryReader) entries(text []byte, e *api.Entries) (rest []byte) {
+	e.Gaps, rest = readList(text, e.Gaps, r.gap)
+	e.Pending, rest = readList(past(rest, `,"pending":`), e.Pending, r.pending)
+	e.Readings, rest = readList(past(rest, `,"readings":`), e.Readings, r.row)
+	return rest
 }
 
 func readList[T any](text []byte, room []T, read func([]byte, *T) []byte) (list []T, rest []byte) {

@@ -77,3 +77,55 @@ func FuzzReadJSON(f *testing.F) {
 		readsAlike(t, append([]byte(bareHead), entries...), new(api.Answer))
 	})
 }
+
+// changeText returns the data of a change that has an answer's entries in each of its places.
+func changeText(t testing.TB, answer []byte, late bool) []byte {
+	var a api.Answer
+	if err := ReadJSON(answer, &a); err != nil {
+		t.Fatal(err)
+	}
+	c := api.Change{Entries: api.Entries{Gaps: a.Gaps, Pending: a.Pending, Readings: a.Readings}}
+	if c.Gone = c.Entries; late {
+		c.Late = &c.Gone
+	}
+	text, err := Event(nil, api.Event{Change: &c})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, data, _ := bytes.Cut(text, []byte("data:"))
+	return data
+}
+
+func TestAChangeIsReadAsTheStandardLibraryReadsIt(t *testing.T) {
+	readsAlike := func(text []byte) {
+		var got, want api.Change
+		if err, standard := ReadChange(text, &got), json.Unmarshal(text, &want); (err == nil) != (standard == nil) || err == nil && !reflect.DeepEqual(got, want) {
+			t.Fatalf("%s\n got %+v, %v\nwant %+v, %v", text, got, err, want, standard)
+		}
+	}
+	empty, _ := JSON(nil, new(api.Answer), nil)
+	for _, text := range [][]byte{changeText(t, everyField(t), true), changeText(t, empty, false), changeText(t, empty, true)} {
+		if readsAlike(text); !readOwnChange(text, new(api.Change)) {
+			t.Errorf("%s is left to the general decoder", text)
+		}
+		for i := range text {
+			readsAlike(text[:i])
+			readsAlike(slices.Concat(text[:i], text[i+1:]))
+		}
+	}
+}
+
+func BenchmarkReadChange(b *testing.B) {
+	long, _ := JSON(nil, sample(1<<16), nil)
+	text := changeText(b, long, false)
+	for name, read := range map[string]func([]byte, *api.Change) error{"directly": ReadChange, "standard": func(text []byte, c *api.Change) error { return json.Unmarshal(text, c) }} {
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(int64(len(text)))
+			for b.Loop() {
+				if err := read(text, new(api.Change)); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
