@@ -95,6 +95,25 @@ func TestAReadingIsNotCalledLostInTransitWhileItsLogMayBeUnread(t *testing.T) {
 	}
 }
 
+func TestAWitnessedReadingIsLeftOutOnlyWhileItsTimeIsSkipped(t *testing.T) {
+	a := newAccount(t)
+	r := reading(a.id, 0, 2, 400)
+	a.enter(a.digest(r, a.id+1))
+	q, taken := query.Query{Kind: a.plan.Kind(a.id), Values: roster.AllValues, To: a.now, Watermark: a.now}, a.plan.TimeOf(r.Slot)
+	for _, c := range []struct {
+		skipped, unread roster.Time
+		listed          bool
+	}{{taken + 1, taken + 1, false}, {taken, a.now, true}, {0, a.now, true}, {a.now, 0, true}} {
+		answer, facts := new(api.Answer), availability.Sound()
+		facts.Skipped, facts.UnreadUntil = c.skipped, c.unread
+		a.AppendPart(answer, q, 2, ledger.Standing{Facts: facts})
+		listed := slices.ContainsFunc(answer.Gaps, func(g api.Gap) bool { return g.Band != nil })
+		if listed != c.listed || !listed && answer.Label != api.Unavailable {
+			t.Errorf("with %+v, the answer is %s and lists it: %v", c, answer.Label, listed)
+		}
+	}
+}
+
 func TestTheEvidenceOfACarriedGapHasItsBand(t *testing.T) {
 	a := newAccount(t)
 	r := reading(a.id+1, 5, 2, 900)

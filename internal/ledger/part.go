@@ -267,6 +267,9 @@ func (t *partBuilder) readNotes(p *page, rs rows, start roster.Time) {
 
 // counts reports whether a note bears on the part. If its slot is excused instead, that is counted.
 func (t *partBuilder) counts(n *note, taken roster.Time) bool {
+	if n.missing() && t.Facts.HasSkipped(taken) {
+		return false
+	}
 	slot := roster.Slot{Sensor: n.Key.sensor(), Period: t.ledger.plan.PeriodAt(taken)}
 	if !n.missing() || !t.ledger.lockedOut(slot) {
 		return true

@@ -28,6 +28,8 @@ type Facts struct {
 	UnreadFrom, UnreadUntil roster.Time
 	// Unlisted says that no sensor is called silent up to then. The proofs of earlier releases lack it.
 	Unlisted bool `cbor:",omitempty"`
+	// Skipped, unless it is 0, is the time before which a standby has yet to read the logs. No proof reaches before it.
+	Skipped roster.Time `cbor:"-"`
 	// Undecided, unless it is 0, is the time from which sensors that the plan lacks may turn out to owe slots here.
 	Undecided roster.Time `cbor:",omitzero"`
 	// Keyless, unless it is 0, is the time up to which the sensors of an added subregion had no keys. It begins only then.
@@ -46,6 +48,12 @@ func Sound() Facts {
 
 // UnreadIn reports whether sealed history of the times from < t <= to is still to be read.
 func (f Facts) UnreadIn(from, to roster.Time) bool { return from < f.UnreadUntil && f.UnreadFrom <= to }
+
+// HasSkipped reports whether a reading of that time may be in a batch that was skipped, though a later one witnesses it.
+// It is then not called missing. No window that has that time is available.
+func (f Facts) HasSkipped(taken roster.Time) bool {
+	return taken < f.Skipped && f.UnreadIn(taken-1, taken)
+}
 
 // MayLack reports whether the subregion's storage may hold a reading of that time which has not been read.
 func (f Facts) MayLack(taken roster.Time) bool {

@@ -114,6 +114,30 @@ func TestAStandbyTakesOverAnOldShardInAFlood(t *testing.T) {
 	}
 }
 
+// The first reports that it reads witness readings in the last batches that it has skipped.
+func TestAStandbyCallsNoSkippedReadingMissing(t *testing.T) {
+	const lost = 12 * time.Minute
+	r := beginTakeover(t, 0, loseReplicas(1, "what: wipe, at: 12m")...)
+	r.runUntil(lost + time.Second)
+	r.await(lost+time.Minute, "ten minutes are complete", r.answers(middleShard, 10*time.Minute))
+	asked, unread := 0, true
+	for ; unread && r.Elapsed() < lost+5*time.Minute; asked++ {
+		a, err := r.Ask(r.Context(), api.Query{Kind: "pressure", Subregions: middleShard, Last: r.Elapsed() - time.Minute/2, AllGaps: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if len(a.Gaps) > 0 {
+			t.Fatalf("no reading was lost, but a %s answer has %d gaps, such as %+v", a.Label, len(a.Gaps), a.Gaps[0])
+		}
+		unread = a.Label == api.Unavailable
+		r.runUntil(r.Elapsed() + 2*time.Second)
+	}
+	if asked < 10 || unread {
+		t.Errorf("after %d answers, the skipped time is unread: %v", asked, unread)
+	}
+	r.keptEveryPromise()
+}
+
 // loseReplicas returns the settings that strike both of a shard's replicas alike.
 func loseReplicas(shard int, fault string) (set []string) {
 	for _, c := range []int{2 * shard, 2*shard + 1} {

@@ -71,12 +71,16 @@ func (a *assessor) conditionIf(sub *subregion, holdsMore func(backup *holder) bo
 func (a *assessor) facts(sub *subregion) availability.Facts {
 	horizon, _ := sub.data.Horizon()
 	unreadFrom, unreadUntil := a.history.Unread(sub.view)
+	var skipped roster.Time
+	if unreadFrom < unreadUntil {
+		skipped = a.history.SkippedUntil(sub.index)
+	}
 	expired := max(horizon.Time, a.clock.Date().Add(-a.keptFor()))
 	if floor := a.ledger.Floor(); floor > 0 { // the retention may have been shorter
 		expired = max(expired, a.plan.PeriodStart(floor))
 	}
 	return availability.Facts{Lost: a.office.LostTimes(), Storage: a.condition(sub), InStep: a.clock.Verdict() == clock.InStep && !a.awaitsWitness(), Audited: a.auditor.Audited(sub.view),
-		Expired: expired, UnreadFrom: unreadFrom, UnreadUntil: unreadUntil, Unlisted: unreadFrom < unreadUntil,
+		Expired: expired, UnreadFrom: unreadFrom, UnreadUntil: unreadUntil, Unlisted: unreadFrom < unreadUntil, Skipped: skipped,
 		Undecided: a.undecided(sub), Keyless: a.revoker.KeylessUntil(sub.view), Withholding: sub.withholding()}
 }
 
