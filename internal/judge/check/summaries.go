@@ -14,7 +14,11 @@ import (
 func (c *Checker) Call(call *loadgen.Call) {
 	var unavailable Ratio
 	for _, p := range c.judge.summarised(call) {
-		if p.own && p.healthy && !c.history.options.Flooding.excuses(p.Subregion, p.flight) {
+		if !p.own {
+			continue
+		}
+		c.figures.noteTakeover(p) // the center asks for rows only once a minute, which is too seldom to time that
+		if p.healthy && !c.history.options.Flooding.excuses(p.Subregion, p.flight) {
 			unavailable.add(p.Label == api.Unavailable)
 		}
 	}
