@@ -42,6 +42,8 @@ type Network struct {
 	Replicas int
 	// SiteOf returns where a control process stands. It is nil unless there are several sites, and no change restarts them.
 	SiteOf func(control int) int
+	// Touches reports whether a control process serves a subregion's shard, or has a link with one that does. If it is nil, all do.
+	Touches func(control, subregion int) bool
 
 	// Past is set if the network was started with one.
 	Past *Past
@@ -126,7 +128,7 @@ func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 		n.Story = &Told{sc, plan}
 	}
 	if plan.Replicas > 1 && len(sc.Changes) == 0 {
-		n.SiteOf = plan.Rank
+		n.SiteOf, n.Touches = plan.Rank, touches(plan)
 	}
 	first := plan.Origin()
 	n.Replicas = min(first.Replicas, plan.Replicas)
@@ -140,6 +142,19 @@ func NetworkOf(sc *scenario.Scenario, plan *roster.Plan) Network {
 	}
 	n.Retention, n.Retentions = first.Retention, retentionChanges(sc, plan)
 	return n
+}
+
+func touches(plan *roster.Plan) func(control, subregion int) bool {
+	shards := make([][]int, plan.Controls())
+	for c := range shards {
+		if !plan.HasControl(c) {
+			continue
+		}
+		for _, other := range append(plan.LinkedTo(c), c) {
+			shards[c] = append(shards[c], plan.Serves(other))
+		}
+	}
+	return func(control, subregion int) bool { return slices.Contains(shards[control], plan.ShardOf(subregion)) }
 }
 
 func isDense(plan *roster.Plan, s int) bool {

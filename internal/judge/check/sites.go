@@ -44,6 +44,15 @@ func (h *history) poorSite(s int, during interval) (poor *fault) {
 	return poor
 }
 
+// beyondPoorSite reports whether no control process that had a fault in an interval touches a subregion's shard. What
+// that shard then finds of its storage nodes has passed through no poor process, and has another cause, such as their hosts.
+func (h *history) beyondPoorSite(s int, during interval) bool {
+	touches := h.options.Touches
+	return touches != nil && !slices.ContainsFunc(h.controls, func(f *fault) bool {
+		return f.unrecovered().overlaps(during) && (f.control < 0 || touches(f.control, s))
+	})
+}
+
 // OnlyASiteWasPoor reports whether one site was poor from one moment to another, while the rest of the control center and some subregion had no fault.
 func (c *Checker) OnlyASiteWasPoor(from, to api.Time) bool {
 	for s := range c.history.subregions {
@@ -60,8 +69,13 @@ func (j *judge) besidePoorSite(p *part) {
 	if !p.healthy || p.query.Class != loadgen.Example && p.query.Class != loadgen.Watch || p.answer.Watermark < h.first+h.period || p.query.Last >= h.options.Retention {
 		return
 	}
-	poor := h.poorSite(p.Subregion, interval{p.flight.from - poorSiteShows, p.flight.to})
+	during := interval{p.flight.from - poorSiteShows, p.flight.to}
+	poor := h.poorSite(p.Subregion, during)
 	if poor == nil || h.takenAt(p.asked, h.options.SiteOf(poor.control)) {
+		return
+	}
+	// Any other reason may be a far process's doing, as when a gateway has waited for it. The guard counts the part either way.
+	if p.Label == api.Unavailable && strings.HasPrefix(p.Reason, "storage ") && h.beyondPoorSite(p.Subregion, during) {
 		return
 	}
 	tally, known := j.poorSpells[poor]
@@ -89,6 +103,10 @@ func (j *judge) blame(at api.Time, alarm *api.Alarm) {
 	h, raised := j.history, interval{alarm.Raised, alarm.Raised}
 	if alarm.Kind != api.NodeDown || j.accused[alarm.ID] || slices.ContainsFunc(h.controls, (*fault).skews) ||
 		slices.ContainsFunc(covered(alarm), func(s int) bool { return h.poorSite(s, raised) == nil }) {
+		return
+	}
+	nearPoorSite := func(s int) bool { return !h.beyondPoorSite(s, raised) }
+	if len(covered(alarm)) > 0 && !slices.ContainsFunc(covered(alarm), nearPoorSite) {
 		return
 	}
 	// An alarm that a node's real fault had opened keeps its kind when a poor site raises it again.
