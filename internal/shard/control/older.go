@@ -42,7 +42,7 @@ func (l *layout) skipsAny() bool {
 
 // mayFill reports whether the process has room for history, and a use for it.
 func (n *Node) mayFill() bool {
-	short := n.behind() || n.links.deadline.Slack > 0 || n.unwritten() >= unwrittenForSegments
+	short := n.behind() || n.shortOfCPU() || n.unwritten() >= unwrittenForSegments
 	return n.Ready() && !short && n.duty.readsHistory(n.clock.Steady())
 }
 

@@ -93,3 +93,21 @@ func TestAStandbyVouchesForNothingWhileASkippedRivalMayBeRecent(t *testing.T) {
 		t.Error("the standby has not come to read the rival")
 	}
 }
+
+// On a real machine some message has nearly always waited for a moment, so the grace is seldom zero.
+func TestAStandbyReadsHistoryWhileItIsBusyButNotWhileItIsShortOfCPU(t *testing.T) {
+	b := oldBench(t)
+	grace := 3 * time.Second
+	b.grace = func() time.Duration { return grace }
+	b.kill(center(theStandby))
+	b.start(center(theStandby), b.disks[center(theStandby)])
+	b.loseReplicas()
+	skips := func() bool { return b.logOf2At(center(theStandby)).SkippedBefore() != 0 }
+	if b.run(3 * time.Minute); !skips() {
+		t.Fatal("a standby that is short of CPU has read history")
+	}
+	grace = 20 * time.Millisecond
+	if b.run(30 * time.Second); skips() {
+		t.Error("a standby that is only busy has not read history")
+	}
+}

@@ -156,6 +156,9 @@ func (n *Node) behind() bool {
 	return lines > max(maxTurns, n.FirstFetches) || n.Behind != nil && n.Behind() > 0
 }
 
+// shortOfCPU reports whether the process has lately been well behind. Any that is busy has some slack.
+func (n *Node) shortOfCPU() bool { return n.links.deadline.Slack >= heartbeat/4 }
+
 // grace returns how much of a reply's lateness may be this process's own doing.
 func (n *Node) grace() time.Duration {
 	if n.Grace == nil {
@@ -185,7 +188,7 @@ func (n *Node) everyHeartbeat() {
 			n.clock.Forget(i)
 		}
 	}
-	short := n.links.deadline.Slack >= heartbeat/4
+	short := n.shortOfCPU()
 	if n.watcher.WatchCPU(short); short {
 		// Its heartbeats are then few, so each counts for the time since the last.
 		for range max(1, min(n.clock.Steady().Sub(n.schedule.heartbeatAt), steady.Seldom)/heartbeat) {
