@@ -75,8 +75,10 @@ type Verdict struct {
 	PartsWhileDown            int `json:"parts_while_down"`
 	PartsBesidePoorSite       int `json:"parts_beside_poor_site"`
 	UnavailableBesidePoorSite int `json:"unavailable_beside_poor_site"`
-	DangerChecks              int `json:"danger_checks"`
-	Unchecked                 int `json:"unchecked"`
+	// NodeDownBeyondPoorSite counts the alarms that were raised meanwhile about nodes with no known fault, where no poor process reaches.
+	NodeDownBeyondPoorSite int `json:"node_down_beyond_poor_site"`
+	DangerChecks           int `json:"danger_checks"`
+	Unchecked              int `json:"unchecked"`
 }
 
 func newVerdict() Verdict { return Verdict{Broken: map[Rule]int{}, Violations: []Violation{}} }
@@ -92,6 +94,7 @@ func (v *Verdict) merge(o *Verdict) {
 	v.PartsWhileDown += o.PartsWhileDown
 	v.PartsBesidePoorSite += o.PartsBesidePoorSite
 	v.UnavailableBesidePoorSite += o.UnavailableBesidePoorSite
+	v.NodeDownBeyondPoorSite += o.NodeDownBeyondPoorSite
 	v.DangerChecks += o.DangerChecks
 	v.Unchecked += o.Unchecked
 }

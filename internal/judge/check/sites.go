@@ -105,10 +105,6 @@ func (j *judge) blame(at api.Time, alarm *api.Alarm) {
 		slices.ContainsFunc(covered(alarm), func(s int) bool { return h.poorSite(s, raised) == nil }) {
 		return
 	}
-	nearPoorSite := func(s int) bool { return !h.beyondPoorSite(s, raised) }
-	if len(covered(alarm)) > 0 && !slices.ContainsFunc(covered(alarm), nearPoorSite) {
-		return
-	}
 	// An alarm that a node's real fault had opened keeps its kind when a poor site raises it again.
 	struck := func(s int) bool {
 		return h.subregions[s].nodeFault(interval{alarm.Opened, alarm.Raised}, (*fault).down)
@@ -124,6 +120,11 @@ func (j *judge) blame(at api.Time, alarm *api.Alarm) {
 		return
 	}
 	j.accused[alarm.ID] = true
+	nearPoorSite := func(s int) bool { return !h.beyondPoorSite(s, raised) }
+	if len(covered(alarm)) > 0 && !slices.ContainsFunc(covered(alarm), nearPoorSite) {
+		j.verdict.NodeDownBeyondPoorSite++
+		return
+	}
 	j.breach(poorSiteIsNamed, at, "alarm %s, of %v: %s", alarm.ID, alarm.Raised, alarm.Reason)
 }
 

@@ -106,7 +106,7 @@ func TestAPoorSiteIsBlamedForANodeDownAlarmOnlyWhereItsProcessesReach(t *testing
 		w := newWorld()
 		w.fault(slowFault, poor, 0, start)
 		w.observe(raised+20*second, []api.Alarm{{ID: "a", Kind: api.NodeDown, Affected: []int{1}, Opened: raised, Raised: raised, Reason: "storage 1 is down or cut off"}})
-		if r := w.check(farAndNearSites()); (r.Broken[poorSiteIsNamed] > 0) != blamed {
+		if r := w.check(farAndNearSites()); (r.Broken[poorSiteIsNamed] > 0) != blamed || r.NodeDownBeyondPoorSite != count(!blamed) {
 			t.Errorf("%s: %s", poor, r.Details())
 		}
 	}

@@ -38,6 +38,9 @@ func (r *Result) Details() string {
 	for _, text := range commonest(r.Streams.Tries) {
 		fmt.Fprintf(&b, "%d times a stream could not begin at %s\n", r.Streams.Tries[text], text)
 	}
+	if r.NodeDownBeyondPoorSite > 0 {
+		fmt.Fprintf(&b, "%d node-down alarms were about nodes with no known fault, far from any poor control process\n", r.NodeDownBeyondPoorSite)
+	}
 	for _, text := range commonest(r.Reasons) {
 		fmt.Fprintf(&b, "%d healthy parts were %s\n", r.Reasons[text], text)
 	}
