@@ -118,6 +118,9 @@ func (h *history) isFar(subregion int) bool {
 	return h.options.Covers != nil && (subregion < h.scope.First-margin || subregion > h.scope.Last+margin)
 }
 
+// leavesToOthers reports whether a subregion is far, and in the scope of another Checker of the same load.
+func (h *history) leavesToOthers(subregion int) bool { return !h.options.OwnLoad && h.isFar(subregion) }
+
 // owns reports whether a query as a whole is this Checker's to count. Of the
 // Checkers that share a load, that is the one with its first subregion.
 func (h *history) owns(q *loadgen.Query) bool {

@@ -16,6 +16,18 @@ type streamSum struct {
 	entries  map[int]*api.Answer
 	// vouched has the watermark of each part's latest label that was not unavailable.
 	vouched map[int]api.Time
+	// leaves, if set, reports whether another Checker adds up the entries of a part. They are then not kept here.
+	leaves func(subregion int) bool
+}
+
+func (s *streamSum) isPart(subregion int) bool {
+	_, found := slices.BinarySearchFunc(s.envelope.Subregions, subregion, func(p api.Part, n int) int { return p.Subregion - n })
+	return found
+}
+
+// keeps reports whether a subregion's entries are added up here. Strays always are.
+func (s *streamSum) keeps(subregion int) bool {
+	return s.leaves == nil || !s.leaves(subregion) || !s.isPart(subregion)
 }
 
 func (s *streamSum) in(subregion int) *api.Answer {
@@ -42,14 +54,19 @@ func (s *streamSum) apply(e api.Event) error {
 	all := api.Entries{Gaps: a.Gaps, Pending: a.Pending, Readings: a.Readings}
 	a.Gaps, a.Pending, a.Readings, s.entries = nil, nil, nil, map[int]*api.Answer{}
 	return bySubregion(all, func(subregion int, some api.Entries) error {
-		into := s.in(subregion)
-		into.Gaps, into.Pending, into.Readings = slices.Clip(some.Gaps), slices.Clip(some.Pending), slices.Clip(some.Readings)
+		if s.keeps(subregion) {
+			into := s.in(subregion)
+			into.Gaps, into.Pending, into.Readings = slices.Clone(some.Gaps), slices.Clone(some.Pending), slices.Clone(some.Readings)
+		}
 		return nil
 	})
 }
 
 func (s *streamSum) change(entries *api.Entries, as func(api.Entries) api.Change) error {
 	return bySubregion(*entries, func(subregion int, some api.Entries) error {
+		if !s.keeps(subregion) {
+			return nil
+		}
 		return s.in(subregion).Apply(api.Event{Change: new(as(some))})
 	})
 }
@@ -97,7 +114,10 @@ func takeEntries(all *api.Entries, subregion int) api.Entries {
 
 // of returns a subregion's entries.
 func (s *streamSum) of(subregion int) api.Entries {
-	a := s.in(subregion)
+	a := s.entries[subregion]
+	if a == nil {
+		return api.Entries{}
+	}
 	return api.Entries{Gaps: a.Gaps, Pending: a.Pending, Readings: a.Readings}
 }
 
@@ -105,8 +125,7 @@ func (s *streamSum) of(subregion int) api.Entries {
 func (s *streamSum) stray() (stray api.Entries) {
 	lowest, found := 0, false
 	for subregion, a := range s.entries {
-		_, isPart := slices.BinarySearchFunc(s.envelope.Subregions, subregion, func(p api.Part, n int) int { return p.Subregion - n })
-		if !isPart && len(a.Gaps)+len(a.Pending)+len(a.Readings) > 0 && (!found || subregion < lowest) {
+		if !s.isPart(subregion) && len(a.Gaps)+len(a.Pending)+len(a.Readings) > 0 && (!found || subregion < lowest) {
 			lowest, found, stray = subregion, true, s.of(subregion)
 		}
 	}

@@ -23,7 +23,7 @@ func (c *Checker) Streamed(e *loadgen.Streamed) {
 	}
 	sum := j.sums[e.Name]
 	if sum == nil {
-		sum = new(streamSum)
+		sum = &streamSum{leaves: j.history.leavesToOthers}
 		j.sums[e.Name] = sum
 	}
 	if err := sum.apply(e.Event); err != nil {
@@ -73,8 +73,12 @@ func (j *judge) pushed(e *loadgen.Streamed, sum *api.Answer, entries *api.Entrie
 	a := &asked{query: &e.Query, answer: sum, received: e.Received.Stamp()}
 	a.kind, _ = roster.ParseKind(e.Query.Kind) // the next label reports a bad one
 	a.least, a.most = bounds(&e.Query)
+	var last *part
 	in := func(subregion int) *part {
-		return &part{asked: a, Part: &api.Part{Subregion: subregion, Label: "between labels"}}
+		if last == nil || last.Subregion != subregion {
+			last = &part{asked: a, Part: &api.Part{Subregion: subregion, Label: "between labels"}}
+		}
+		return last
 	}
 	show := func(r *reading) {
 		if r != nil && e.Query.Class == loadgen.Watch {

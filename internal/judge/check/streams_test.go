@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/loadgen"
+	"example.com/levee/internal/proto/roster"
 	"example.com/levee/internal/world/truth"
 )
 
@@ -85,5 +86,31 @@ func TestAPoorSiteExcusesAnOldLabelOnlyIfAShardOfTheStreamHasNoOtherReplica(t *t
 			c.Streamed(&loadgen.Streamed{Stream: loadgen.Stream{Query: w.Query}, Received: w.Received.Add(3 * time.Second), Event: e, Server: new(0)})
 		}
 		expectOnly(t, name, c.Result(), tc.rule)
+	}
+}
+
+func TestOnlyAPartThatAnotherZoneChecksIsNotAddedUp(t *testing.T) {
+	const far = subregions - 1
+	for name, c := range map[string]struct {
+		zone    roster.Span
+		ownLoad bool
+		rowIn   int
+		caught  bool
+	}{
+		"in the zone":                    {roster.Span{First: far, Last: far}, false, far, true},
+		"in another zone":                {roster.Span{}, false, far, false},
+		"of a load that no other checks": {roster.Span{}, true, far, true},
+		"in a subregion that is no part": {roster.Span{}, false, far - 1, true},
+	} {
+		w := newWorld()
+		w.Answer.Subregions = append(w.Answer.Subregions, api.Part{Subregion: far, Label: api.Complete})
+		checker := w.checker(Options{Scope: &c.zone, OwnLoad: c.ownLoad, Covers: func(int) bool { return false }})
+		neverSent := api.Entries{Readings: []api.Reading{{Sensor: 99, Subregion: c.rowIn, Time: timeOf(stored), Value: 90}}}
+		for _, e := range []api.Event{{Answer: w.Answer}, {Change: &api.Change{Gone: neverSent}}} {
+			checker.Streamed(&loadgen.Streamed{Stream: loadgen.Stream{Query: w.Query}, Received: w.Received, Event: e})
+		}
+		if r := checker.Result(); (r.Broken[eventsAddUp] > 0) != c.caught {
+			t.Errorf("%s: %s", name, r.Details())
+		}
 	}
 }

@@ -21,7 +21,7 @@ import (
 
 // A recording is a zstd stream of gobs: a Header, then entries.
 const (
-	recordingVersion = 4
+	recordingVersion = 5
 	compressWindow   = 8 << 20
 )
 
@@ -82,8 +82,10 @@ type stored struct {
 	Gaps    []storedGap
 	Pending []storedPending
 	Banded  []byte
-	// Streamed is JSON.
+	// Streamed is JSON, less the entries that the event adds and takes away. Up to release 0.6.0 it had those too, and Added was nil.
 	Streamed []byte
+	Added    *storedEntries
+	Gone     storedEntries
 
 	Observation *Observation
 	Call        *Call
@@ -122,14 +124,15 @@ func (e *Entry) store() (s *stored, err error) {
 	if x == nil {
 		s = &stored{Observation: e.Observation, Call: e.Call}
 		if e.Streamed != nil {
-			s.Streamed, err = json.Marshal(e.Streamed)
+			err = s.takeStreamed(*e.Streamed)
 		}
 		return s, err
 	}
 	s = x.storeBare()
 	if x.Answer != nil {
 		s.Answer = storedAnswerOf(x.Answer)
-		s.takeGaps(x.Answer)
+		gaps := storedEntriesOf(api.Entries{Gaps: x.Answer.Gaps, Pending: x.Answer.Pending})
+		s.Gaps, s.Pending = gaps.Gaps, gaps.Pending
 	}
 	return s, err
 }
@@ -150,8 +153,8 @@ func (p *Playback) entry(s *stored) (Entry, error) {
 		return Entry{Observation: s.Observation, Call: s.Call}, nil
 	}
 	if s.Streamed != nil {
-		e := Entry{Streamed: new(Streamed)}
-		return e, json.Unmarshal(s.Streamed, e.Streamed)
+		e, err := s.streamed()
+		return Entry{Streamed: e}, err
 	}
 	x := &Exchange{
 		Query: Query{Class: s.Class, Asker: s.Asker, Crowded: s.Crowded}, Due: s.Due, Sent: s.Sent, Received: s.Received,
@@ -171,7 +174,8 @@ func (p *Playback) entry(s *stored) (Entry, error) {
 		err = json.Unmarshal(s.Banded, &b)
 		x.Answer.Gaps, x.Answer.Pending = b.Gaps, b.Pending
 	default:
-		s.returnGaps(x.Answer)
+		gaps := storedEntries{Gaps: s.Gaps, Pending: s.Pending}.entries()
+		x.Answer.Gaps, x.Answer.Pending = gaps.Gaps, gaps.Pending
 	}
 	return Entry{Exchange: x}, err
 }
