@@ -2265,7 +2265,7 @@ components:
         edition: {type: integer, description: Counts the changes so far. It is lower at a process that has yet to take up the last.}
         retention: {type: string}
         seal_after: {type: string}
-        remind: {type: string, description: How often open dangers and silences ask again.}
+        remind: {type: string, description: "How often open dangers, silences and instruments' limits ask again."}
         stretches: {type: array, items: {$ref: "#/components/schemas/Stretch"}}
         districts: {type: array, items: {$ref: "#/components/schemas/District"}}
         webhook: {type: boolean, description: Whether there is one. Its address may be a secret.}

@@ -8,8 +8,8 @@ import (
 	"example.com/levee/internal/proto/roster"
 )
 
-// WatchOpen must be called once a heartbeat for each owned subregion. It has the dangers and silences
-// there remind, and moves every open trouble to its new alarm once its block has been redrawn.
+// WatchOpen must be called once a heartbeat for each owned subregion. It has the dangers, silences and
+// instruments' limits there remind, and moves every open trouble to its new alarm once its block has been redrawn.
 func (w *Watcher) WatchOpen(s int) {
 	sub := w.layout.Subregion(s)
 	if len(sub.Alarms.Open()) == 0 || w.clock.Checking() {
