@@ -51,7 +51,7 @@ These are the runs of `levee study drowning`, with seeds 101 to 105, which had n
 The 137 s misses the target of 120. In a deep flood, an alarm that was false may also have been counted as a prompt one: one came after 36 s. In those floods the relays of some length are spent, and nothing gets past them, so "unheard" is all that is known.
 
 **The slow runs, traced.** On later builds that run takes 127 s. Of 16 more in a deep flood, with seeds 201 to 208, 13 took 48 to 102 s, and three took 202, 267 and 713 s.
-All four have 15% loss and a flood of 80% or more. Before anybody drowned, the radio there had failed, and an open alarm already had nearly every sensor of that subregion as unheard. No word of the drowning could come out, so only the radio limits these.
+All four have 15% loss and a flood of 80% or more. Before anybody drowned, the radio there had failed, and an open alarm already had nearly every sensor of that subregion as unheard. I concluded that no word of the drowning could come out. [That was wrong](singled-out.md).
 
 ## A power cut
 

@@ -93,6 +93,18 @@ func AbsentFinding(s, unheard int) Finding {
 	return Finding{Kind: api.Silence, Extent: Extent{Size: unheard}, Reason: fmt.Sprintf(either, unheard, s, "Their neighbours have no word of them either, but their storage node is out")}
 }
 
+// SingledOut is the cause of a silence's second row of cells, which counts only the sensors that sound roll calls lack. It is stored.
+const SingledOut = "roll call"
+
+// FewestSingledOut returns how many sensors that row needs to ask, and to ask again. In so bad a radio, smaller groups of the living get cut off.
+func FewestSingledOut(sensors roster.Density, s int) int { return max(burstSensors, sensors.In(s)/20) }
+
+// SingledOutFinding is AbsentFinding for that row.
+func SingledOutFinding(s, unheard int) Finding {
+	return Finding{Kind: api.Silence, Cause: SingledOut, Extent: Extent{Size: unheard},
+		Reason: fmt.Sprintf(either, unheard, s, "Their neighbours have word of most others and none of them, but their storage node is out")}
+}
+
 // SilenceFinding says what is known of a cluster of sensors in subregion s. So many are unheard, and
 // of those so many stayed silent while others' reports were getting through.
 func SilenceFinding(sensors roster.Density, s, unheard, stopped int, clearPath bool) Finding {
@@ -179,6 +191,9 @@ func (e *Episode) FarOutnumberedBy(silent int) bool {
 	}
 	return markedlyHigher(silent, max(counted, e.Events[0].Size))
 }
+
+// FarOutnumbers reports whether a silence has counted half as many again as so many sensors. Their loss may then pass none of its steps.
+func (e *Episode) FarOutnumbers(lost int) bool { return markedlyHigher(e.sum.largest, lost) }
 
 // Along returns the length of subregion s.
 func Along(plan *roster.Plan, s int) (km api.KMRange) {

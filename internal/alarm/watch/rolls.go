@@ -2,6 +2,7 @@ package watch
 
 import (
 	"slices"
+	"time"
 
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
@@ -28,10 +29,20 @@ type rollCall struct {
 	from roster.Time
 	// looked is the date of the last look.
 	looked roster.Time
+	// faint is the date of the last look at which there was no word of most of the sensors.
+	faint roster.Time
 }
 
 // rollSlack is how long a roll may take to the next node.
 const rollSlack = 2 * routing.TrainEvery
+
+// betweenAnswers is the longest that a living sensor goes unnamed while all rolls come.
+func (w *Watcher) betweenAnswers() time.Duration {
+	return max(routing.RollEvery(w.plan), w.plan.Period)
+}
+
+// threeRolls is how long it takes to miss the third roll in one direction, whichever that is. With two, a deep flood raised false alarms.
+func (w *Watcher) threeRolls() time.Duration { return 5 * w.betweenAnswers() / 2 }
 
 // absentAmong returns those of a subregion's silent sensors that are absent, if they are enough for an alarm.
 func (w *Watcher) absentAmong(sub *watched.Subregion, silent []api.Sensor) (absent []api.Sensor) {
@@ -39,8 +50,6 @@ func (w *Watcher) absentAmong(sub *watched.Subregion, silent []api.Sensor) (abse
 		return nil
 	}
 	date, from := w.clock.Date(), w.states.of(sub).rollCall.from
-	// It has then missed the third roll in one direction, whichever that is. With two, a deep flood raised false alarms.
-	threeRolls := 5 * max(routing.RollEvery(w.plan), w.plan.Period) / 2
 	var lastAnswers []api.Sensor
 	chances := map[report.Page][]alarm.Span{}
 	for _, s := range silent {
@@ -53,7 +62,7 @@ func (w *Watcher) absentAmong(sub *watched.Subregion, silent []api.Sensor) (abse
 		if chances[page] == nil {
 			chances[page] = w.chancesToAnswer(page, date, from)
 		}
-		if slices.ContainsFunc(chances[page], func(c alarm.Span) bool { return c.To.Sub(max(c.From, answered, from)) >= threeRolls }) {
+		if slices.ContainsFunc(chances[page], func(c alarm.Span) bool { return c.To.Sub(max(c.From, answered, from)) >= w.threeRolls() }) {
 			absent = append(absent, s)
 			s.LastHeard = new(answered.Stamp())
 			lastAnswers = append(lastAnswers, s)

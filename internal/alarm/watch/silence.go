@@ -60,6 +60,7 @@ func (w *Watcher) WatchSilence(s int) {
 		if w.mayHaveForgotten(sub) {
 			state.clustered = now
 		} else if now.Sub(state.clustered) >= watched.UpAfter {
+			w.office.End(sub, api.Silence, alarm.SingledOut)
 			w.office.EndAfter(sub, api.Silence, "", max(watched.UpAfter, w.silenceHold(sub)))
 		}
 		return
@@ -79,10 +80,14 @@ func (w *Watcher) WatchSilence(s int) {
 	}
 	absent := w.absentAmong(sub, silent)
 	for _, s := range absent {
-		if !listed(s, state.lost) {
-			state.lost, state.absent = append(state.lost, s), append(state.absent, s)
+		if listed(s, state.lost) {
+			continue
+		}
+		if state.lost = append(state.lost, s); !listed(s, state.absent) {
+			state.absent = append(state.absent, s)
 		}
 	}
+	singled := w.watchSingledOut(sub, silent, absent, path)
 	state.lost = w.lostAmong(sub, silent, path)
 	hearing := w.hearing(sub.Index)
 	state.stopped = slices.DeleteFunc(slices.Clone(state.lost), func(s api.Sensor) bool { return !w.hasStopped(sub, path, hearing, s) && !listed(s, state.stopped) })
@@ -115,10 +120,11 @@ func (w *Watcher) WatchSilence(s int) {
 	if stopped == 0 && len(state.absent) > 0 {
 		f = alarm.AbsentFinding(sub.Index, count)
 	}
+	if stopped == 0 && singled != nil {
+		f.Reason = singled.Reason
+	}
 	f.KM = w.placeOf(sub, missedOne)
-	counted := w.settledAmong(sub, missedOne, path)
-	placed := slices.DeleteFunc(slices.Clone(counted), w.strayed)
-	f.Locate(w.plan, sub.Index, placed, len(counted)-len(placed))
+	w.locate(&f, sub, w.settledAmong(sub, missedOne, path))
 	var dead []api.Sensor
 	if w.audible(sub) {
 		dead = hearing.addDead(state.dead, missedOne)
@@ -134,6 +140,12 @@ func (w *Watcher) WatchSilence(s int) {
 		f.KM, f.Cells, f.Along = found.KM.Join(last.KM), found.Cells, found.Along
 	}
 	w.recordSilence(sub, sub.Alarms.Raise(date, f), dead)
+}
+
+// locate gives a finding the cells of some sensors.
+func (w *Watcher) locate(f *alarm.Finding, sub *watched.Subregion, counted []api.Sensor) {
+	placed := slices.DeleteFunc(slices.Clone(counted), w.strayed)
+	f.Locate(w.plan, sub.Index, placed, len(counted)-len(placed))
 }
 
 // settledAmong returns those of a subregion's lost sensors that count towards its cells. Behind a failing path the living come and

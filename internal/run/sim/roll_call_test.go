@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,6 +69,36 @@ func TestASecondDrowningInALongOutageAsksAgainAndHasNoPlace(t *testing.T) {
 	}
 	if second := alarmIn(3, w.alarmsAt(8*time.Minute+150*time.Second, api.Silence)); second.Raised <= first.Raised {
 		t.Errorf("the second asks nobody: %+v", second)
+	}
+}
+
+// The alarm has counted every sensor there, dead or alive, so a drowning passes none of its steps.
+func TestADrowningAsksWhereItsWholeSubregionIsUnheardAlready(t *testing.T) {
+	t.Parallel()
+	const drowns = 7 * time.Minute
+	for _, verb := range []string{api.VerbAck, api.VerbClear} {
+		t.Run(verb, func(t *testing.T) {
+			t.Parallel()
+			w := watch(t, fmt.Sprintf(`layout: {subregions: 7, sensors: 80, length: 200}
+mobility: {min_speed: 0, max_speed: 0}
+faults: [{what: strand, who: subregion 3, at: 40s, for: 4m},
+  {what: cut, who: storage 1-5, from: backhaul, at: 4m}, {what: kill, who: subregion 3, share: 0.33, at: %v}]`, drowns))
+			asking := func(at time.Duration) *api.Alarm {
+				return alarmIn(3, slices.DeleteFunc(w.alarmsAt(at, api.Silence), func(a api.Alarm) bool { return a.Closed != nil || a.Acknowledged != nil }))
+			}
+			w.ActOnAlarm(asking(drowns-20*time.Second).ID, verb)
+			if a := asking(drowns + 30*time.Second); a != nil {
+				t.Fatalf("it asks before it can know: %+v", a)
+			}
+			a := asking(drowns + 120*time.Second)
+			if a == nil || !strings.Contains(a.Reason, "word of most others") {
+				t.Fatalf("after the drowning it has %+v", a)
+			}
+			w.ActOnAlarm(asking(drowns+150*time.Second).ID, verb)
+			if a := asking(drowns + 5*time.Minute); a != nil {
+				t.Errorf("it asks again: %+v", a)
+			}
+		})
 	}
 }
 

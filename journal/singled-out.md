@@ -1,0 +1,47 @@
+# A drowning inside a silence
+
+## The problem
+
+Behind a dead node in a deep flood, 4 of 26 runs of `levee study drowning` asked late. I had put that down to [the radio](roll-call.md#before-and-after) without looking at the rolls.
+This time each run was played again with nobody drowning, a desk acknowledged every ask, and the control process wrote down what the rolls said of each silent sensor.
+
+In all four the flood had spent the relays' budget, and the alarm had counted nearly every sensor as unheard before anybody drowned.
+
+| Seed | The study gave | What that ask was | What the rolls said |
+|---|--:|---|---|
+| 104, 80 m | 123 s | About another subregion | They were empty for two minutes. From 156 s on they named all 170 living, and none of the drowned |
+| 201, 80 m | 190 s | The same | From 50 s on they named 171 or more of 178 living. The drowned were soon all that they lacked |
+| 205, a third | 295 s | The same | They were empty until 30 s, and named half of the subregion from 125 s on |
+| 208, 80 m | 713 s | After the repair | They named 57. The drowning had broken the chain, and the 101 living beyond it were absent too |
+
+So **none of the four had asked about its drowning in the outage**, and in three the control process knew exactly who had drowned. A cell's step does not fall while its sensors are unheard, and rolls only add, so there was no step left to pass.
+The study had hidden that, by counting an ask about any subregion.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A sensor that a roll names is not lost | Not built. It would also spare false alarms, but one captured sensor could then mute the detour's alarms |
+| … and only lowers the steps of an open alarm | Not built. Rolls come and go in such a flood, and each gap would ask |
+| A higher step for the whole subregion | That cell already counts the sensors that have walked, and can be at 66 |
+| **A second row, which counts only those that sound rolls lack** | Kept. It only adds, and gives the place |
+
+## When rolls are sound
+
+Rolls change nothing in the radio, so rules could be tried on the records. These are 17 runs with much loss and deep floods, and their 17 twins with nobody dead. Five absent sensors were enough.
+
+| There has been word of half of the subregion for | Twins in which it is met | Seed 201 asks after |
+|---|--:|--:|
+| No time | 9 | 35 s |
+| 45 s | 5 | 77 s |
+| **75 s, which is three rolls** | 2 | 107 s |
+| 105 s | 0 | 137 s |
+| 75 s, but of a quarter | 2 | 107 s |
+
+A quarter would have told seed 208 after 76 s. But with nobody dead, two twins had rolls that named a fifth and lacked 100 or more for 40 s and longer, which looks the same. So that case is left.
+
+On 26 further such pairs, that rule made 7 more false asks, in three twins, where 5 to 24 living sensors were cut off. So the row now needs a twentieth of the subregion, and as many again to ask again. It also needs a silence that has counted half of the subregion, since a smaller one asks by itself.
+
+## Also found
+
+A sensor whose digests were carried, but which the rolls lacked, was added to the list of the absent at every heartbeat. That list had 1,063 entries for 200 sensors.
