@@ -21,15 +21,24 @@ const (
 	spareFor    = 3 * time.Second
 	// The last step down gains the most. So a load that would leave the third thread spare leaves the second so too.
 	fewThreads = 3
+	// Once its threads have been set, the runtime no longer notices that the process was moved to other cores, or got another
+	// quota. So they are counted before threads grow, and this often while it has several. See journal/small-answers-again.md.
+	recountEvery = 5 * time.Second
 )
 
 // threads sets the runtime's number of them. It is safe for concurrent use.
 type threads struct {
-	// share is the process's part of the machine's cores. It takes that at once when it needs more, and then doubles.
-	least, share, most int
-	count              atomic.Int32
+	// sharing is that of ControlOptions.
+	sharing int
+	count   atomic.Int32
 
 	mu sync.Mutex
+	// share is the process's part of the machine's cores. It takes that at once when it needs more, and then doubles.
+	least, share, most int
+	// countedAt is when those three were worked out.
+	countedAt time.Time
+	// ended is set by giveBack.
+	ended bool
 	// The process had used so much CPU at lookedAt.
 	used               time.Duration
 	lookedAt, neededAt time.Time
@@ -37,18 +46,22 @@ type threads struct {
 
 // newThreads takes ControlOptions.Sharing. A number that the user has set stays.
 func newThreads(ctx context.Context, sharing int) *threads {
-	cores := runtime.GOMAXPROCS(0)
-	t := &threads{least: 1, share: cores, most: cores, neededAt: time.Now()}
-	switch {
-	case os.Getenv("GOMAXPROCS") != "":
-		t.least = cores
-	case sharing > 0:
-		t.least, t.share = max(1, cores/(2*sharing)), max(1, cores/sharing)
-	}
-	t.count.Store(int32(cores))
+	t := &threads{sharing: sharing, neededAt: time.Now()}
+	t.fit(runtime.GOMAXPROCS(0))
 	context.AfterFunc(ctx, t.giveBack)
 	return t
 }
+
+// fit takes the cores that the process may use. The runtime must have as many threads.
+func (t *threads) fit(cores int) {
+	t.least, t.share, t.most, t.countedAt = 1, cores, cores, time.Now()
+	if t.sharing > 0 {
+		t.least, t.share = max(1, cores/(2*t.sharing)), max(1, cores/t.sharing)
+	}
+	t.count.Store(int32(cores))
+}
+
+func threadsAreFixed() bool { return os.Getenv("GOMAXPROCS") != "" }
 
 func (t *threads) now() int { return int(t.count.Load()) }
 
@@ -80,12 +93,20 @@ func (t *threads) widen() {
 func (t *threads) giveBack() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.least = t.most
 	t.set(t.most)
+	t.ended = true
 }
 
+// set gives the process so many threads, or as many as it has cores.
 func (t *threads) set(count int) {
-	if count != t.now() {
+	if t.ended || threadsAreFixed() {
+		return
+	}
+	if count > t.now() || count > 1 && time.Since(t.countedAt) >= recountEvery {
+		runtime.SetDefaultGOMAXPROCS() // the only way to ask the runtime how many it would take
+		t.fit(runtime.GOMAXPROCS(0))
+	}
+	if count = min(count, t.most); count != t.now() {
 		t.count.Store(int32(count))
 		runtime.GOMAXPROCS(count)
 	}
