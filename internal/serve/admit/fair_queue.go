@@ -82,10 +82,12 @@ func newFairQueue(l Limits) fairQueue {
 }
 
 func (l *fairQueue) enter(who Client) (*account, error) {
-	d := &district{name: who.District}
+	var d *district
 	known := slices.IndexFunc(l.districts, func(d *district) bool { return d.name == who.District })
 	if known >= 0 {
 		d = l.districts[known]
+	} else {
+		d = &district{name: who.District}
 	}
 	a := d.accounts[who.Name]
 	if a == nil {

@@ -3,10 +3,13 @@ package export
 import (
 	"bytes"
 	"encoding/json"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"example.com/levee/api"
+	"example.com/levee/internal/ledger/excerpt"
+	"example.com/levee/internal/proto/roster"
 )
 
 // stormAnswer is as large as the example answer in a storm.
@@ -50,5 +53,24 @@ func BenchmarkRead(b *testing.B) {
 				b.Fatal(err)
 			}
 		})
+	}
+}
+
+// BenchmarkExample writes the example answer of a calm levee, whose rows are on a list.
+func BenchmarkExample(b *testing.B) {
+	r := rand.New(rand.NewPCG(1, 2))
+	a, text := sample(0), []byte(nil)
+	a.Subregions, a.Gaps, a.Pending = slices.Repeat(a.Subregions[:1], 16), nil, nil
+	var shared excerpt.List
+	for s := range a.Subregions {
+		run := excerpt.Run{Places: placesOf(s, func(x int) float64 { return float64(1+500*s+2*x) / 1000 })}
+		for i := range 20 {
+			run.Rows = append(run.Rows, excerpt.Row{Time: noon + api.Time(30_000*i+r.IntN(30_000)), Sensor: int32(200*s + r.IntN(200)), Value: roster.Value(801 + r.IntN(150)), X: uint8(r.IntN(250))})
+		}
+		shared.Add(run, roster.AllValues)
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		text, _ = SharingFormats["json"].Append(text[:0], a, &shared, nil)
 	}
 }

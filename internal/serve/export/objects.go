@@ -24,16 +24,22 @@ type objects struct {
 	band     api.Band
 	bandText []byte
 	// minutes has the text of a time in each of the last few, since an answer's gaps begin and end in few of them, and every subregion has the same steps.
-	minutes [64]struct {
-		began api.Time
-		text  [len("2006-01-02T15:04:05.000Z")]byte
-	}
+	// It is nil until it is needed, since it would be a quarter of the garbage of an answer that has no gap.
+	minutes *[64]minuteText
+}
+
+type minuteText struct {
+	began api.Time
+	text  [len("2006-01-02T15:04:05.000Z")]byte
 }
 
 func (o *objects) appendTime(buf []byte, t api.Time) []byte {
 	const minute, year10000 = 60_000, 253402300800000
 	if t < minute || t >= year10000 {
 		return t.Append(buf)
+	}
+	if o.minutes == nil {
+		o.minutes = new([64]minuteText)
 	}
 	known, millis := &o.minutes[uint64(t)/minute%uint64(len(o.minutes))], uint32(uint64(t)%minute)
 	if known.began != t-api.Time(millis) {
