@@ -20,6 +20,8 @@ type View struct {
 	Alarms []*api.Alarm
 	// Find returns any other alarm, or nil if there is none. It is nil while the process may lack some.
 	Find func(id string) *api.Alarm
+	// Foreign reports whether an id is another shard's. It is set if Find is.
+	Foreign func(id string) bool
 	// Era is that of the network's last restore, or 0, and EraBegan is when that was.
 	Era      int
 	EraBegan api.Time
@@ -79,7 +81,8 @@ func (o *outbox) look(now time.Time, v *View, to string, wants func(*api.Alarm) 
 	for id, w := range o.words {
 		switch {
 		case inView[id] || v.Find == nil:
-		case w.ended() && v.Now.UTC().Sub(w.At.UTC()) > Recent:
+		// Release 0.6.0 told of an alarm from every shard that it touched. Only the shard of its id knows whether it has ended.
+		case v.Foreign(id), w.ended() && v.Now.UTC().Sub(w.At.UTC()) > Recent:
 			delete(o.words, id)
 			o.record.SetWord(id, nil)
 		case w.ended(): // it may yet come back, and must then have a new id

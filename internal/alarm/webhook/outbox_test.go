@@ -332,6 +332,22 @@ func TestAnAlarmThatWasAnnouncedIsClosedThoughItLeavesTheRecords(t *testing.T) {
 	})
 }
 
+// An upgrade from 0.6.0 leaves words about alarms that span shards, under the id of the one where they began.
+func TestAShardDoesNotCloseAnotherShardsAlarm(t *testing.T) {
+	inVirtualTime(t, func(rc *receiver) {
+		sh := rc.newShard()
+		sh.edit("foreign")
+		rc.expect(soon, "foreign opened")
+		for _, p := range sh {
+			p.stop()
+			clear(p.alarms)
+			p.start()
+		}
+		sh.edit("own")
+		rc.expect(time.Minute, "own opened")
+	})
+}
+
 func TestAReplicaThatWasAwayAsksNobodyAboutWhatIsOver(t *testing.T) {
 	inVirtualTime(t, func(rc *receiver) {
 		sh := rc.newShard()

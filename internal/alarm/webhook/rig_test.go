@@ -200,7 +200,8 @@ func (p *replica) view() View {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	all := maps.Clone(p.alarms)
-	v := View{Now: present(), Era: p.era, EraBegan: p.eraBegan, Began: p.began, Find: func(id string) *api.Alarm { return all[id] }}
+	v := View{Now: present(), Era: p.era, EraBegan: p.eraBegan, Began: p.began, Find: func(id string) *api.Alarm { return all[id] },
+		Foreign: func(id string) bool { return id == "foreign" }}
 	for _, a := range all {
 		if a.Closed == nil || time.Since(a.Closed.UTC()) < Recent {
 			v.Alarms = append(v.Alarms, a)

@@ -48,6 +48,10 @@ func (views *alarmViews) present() webhook.View {
 		return v
 	}
 	v.Began = p.o.Node.Deliveries().Began(time.Since(views.started)).Stamp()
+	v.Foreign = func(id string) bool {
+		subregion, named := api.SubregionOfAlarm(id)
+		return named && subregion < p.o.Plan.Subregions() && p.o.Plan.ShardOf(subregion) != p.shard
+	}
 	v.Find = func(id string) *api.Alarm {
 		if found, _, _ := index.Select(alarm.Query{ID: id}); len(found) > 0 && found[0].Alarm().ID == id {
 			return found[0].Alarm()
