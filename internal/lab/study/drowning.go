@@ -60,7 +60,7 @@ type Drowning struct {
 	Setting string `json:"setting"`
 	Loss    string `json:"loss"`
 	Seed    uint64 `json:"seed"`
-	// Alarm is how long after the drowning a silence alarm asked for attention, and Sure how long until one said that sensors had stopped.
+	// Alarm is how long after the drowning a silence alarm asked about their subregion, and Sure how long until one said that sensors had stopped.
 	Alarm check.Took `json:"alarm"`
 	Sure  check.Took `json:"sure"`
 	// Needless says that one opened while every sensor lived, and False that it said that they had stopped.
@@ -70,6 +70,8 @@ type Drowning struct {
 
 	setting setting
 	loss    loss
+	// struck is the subregion in which they drown.
+	struck api.KMRange
 }
 
 // Drownings is the study's runs.
@@ -122,6 +124,7 @@ func (o *Drowning) scenario() (*scenario.Scenario, time.Duration, error) {
 	if out.What != "" {
 		f.Faults = append(f.Faults, out)
 	}
+	o.struck = api.KMRange{From: float64(struck) * f.Layout.Length / 1000, To: float64(struck+1) * f.Layout.Length / 1000}
 	victims, err := o.loss.victims(f, struck, at)
 	for _, id := range victims {
 		f.Faults = append(f.Faults, scenario.Fault{What: scenario.Kill, Who: scenario.Target{Role: scenario.Sensor, Index: int(id)}, At: at})
@@ -174,6 +177,10 @@ func (o *Drowning) run(ctx context.Context) error {
 			if a.Kind == api.Silence {
 				o.see(&a, sim.Start.Add(drowned), at-drowned)
 			}
+			// Only what is new then asks at the next look.
+			if a.Kind == api.Silence && a.Acknowledged == nil {
+				s.ActOnAlarm(a.ID, api.VerbAck)
+			}
 		}
 	}
 	o.BrokenPromises = s.Result().BrokenPromises
@@ -191,7 +198,7 @@ func (o *Drowning) see(a *api.Alarm, drowned roster.Time, after time.Duration) {
 	case a.Closed != nil || a.Raised < drowned.Add(soonest).Stamp():
 	case sure:
 		o.Alarm, o.Sure = min(o.Alarm, check.Took(after)), check.Took(after)
-	default:
+	case slices.ContainsFunc(a.Cells, func(c api.CellRun) bool { return c.Asks && c.KM.From < o.struck.To && o.struck.From < c.KM.To }):
 		o.Alarm = min(o.Alarm, check.Took(after))
 	}
 }

@@ -54,10 +54,17 @@ func TestAFewThatDrownBehindALossyDetourAlarmWithinTwoMinutes(t *testing.T) {
 	}
 }
 
-// In these draws a deep flood and a lossy radio have left the whole subregion unheard, and alarmed, before anybody drowns.
+// In this draw and the next test's, a deep flood and a lossy radio have left the whole subregion unheard, and alarmed, before anybody drowns.
+// Here the rolls soon name all the living again.
+func TestADrowningAmongSensorsThatAreUnheardAlreadyAsksOnceRollsShowIt(t *testing.T) {
+	if run := drowning(t, 201, "outage in a flood, 80 m"); !run.Needless || time.Duration(run.Alarm) > 2*time.Minute {
+		t.Errorf("got %+v", run)
+	}
+}
+
 func TestKnownIssueADrowningAmongSensorsThatAreUnheardAlreadyAsksLate(t *testing.T) {
 	t.Parallel()
-	known.IssueIf(t, slices.ContainsFunc([]uint64{208, 201, 104}, func(seed uint64) bool {
+	known.IssueIf(t, slices.ContainsFunc([]uint64{208, 104}, func(seed uint64) bool {
 		runs := NewDrownings(seed, 1, "outage in a flood, 80 m")
 		if err := runs.Run(t.Context(), 1); err != nil {
 			t.Fatal(err)
