@@ -8,8 +8,15 @@ import (
 // A crowd can fill every core without making the readings late, and a query on duty then waits at each of its
 // steps. So the crowd also gives way when such queries wait. See journal/crowd.md.
 
-// mostDutyWait is how long a query on duty may wait for a core before it counts as kept waiting.
-const mostDutyWait = 2 * time.Millisecond
+const (
+	// mostDutyWait is how long a query on duty may wait for a core before it counts as kept waiting.
+	mostDutyWait = 2 * time.Millisecond
+	// mostStorageWait is the same for the replies of storage nodes, beyond what the links explain.
+	mostStorageWait = 10 * time.Millisecond
+	// A crowd that has kept them waiting for storage is gathered for so many samples, which is about 30 s. Then
+	// it is tried again, since clients that ask as soon as they have an answer are slowed many times by that.
+	gatherSamples = 600
+)
 
 // dutyWaits tells from their waits whether the queries on duty are kept waiting. Most of them must be, for most of
 // the latest samples, so that neither a pause nor one dear query counts.
@@ -22,8 +29,8 @@ type dutyWaits struct {
 	recent int
 }
 
-func (d *dutyWaits) note(wait time.Duration) {
-	if wait > mostDutyWait {
+func (d *dutyWaits) note(late bool) {
+	if late {
 		d.late++
 	} else {
 		d.prompt++

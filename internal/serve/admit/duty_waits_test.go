@@ -93,3 +93,42 @@ func TestOnlyACrowdGivesWay(t *testing.T) {
 		t.Errorf("a crowd was left %d queries in 200 samples", begun)
 	}
 }
+
+func TestACrowdIsGatheredOnlyOnceItKeepsThoseOnDutyWaitingForStorage(t *testing.T) {
+	var s Shedder
+	play := func(samples, duty, crowd int, wait time.Duration) bool {
+		for range samples {
+			for i := range duty + crowd {
+				if turn, err := s.Admit(Client{Duty: i < duty}); turn != nil || err != nil {
+					t.Fatal("a query was held back")
+				}
+			}
+			for range duty {
+				s.NoteStorage(wait)
+			}
+			s.Observe(0)
+		}
+		return s.GathersCrowd()
+	}
+	const slow = 2 * mostStorageWait
+	for _, step := range []struct {
+		name                 string
+		samples, duty, crowd int
+		wait                 time.Duration
+		gathers              bool
+	}{
+		{"storage is slow for a few viewers", 100, 1, firstLimit - 1, slow, false},
+		{"and for as many on duty as others", 100, 50, 50, slow, false},
+		{"a crowd comes, and storage is quick", 100, 5, 50, 0, false},
+		{"storage pauses once", 2, 5, 50, slow, false},
+		{"it stays slow", 2, 5, 50, slow, true},
+		{"gathering has helped", gatherSamples - 1, 5, 50, 0, true},
+		{"it is tried again", 1, 5, 50, 0, false},
+		{"it is slow again", 3, 5, 50, slow, true},
+		{"the crowd leaves", 30, 5, 1, slow, false},
+	} {
+		if got := play(step.samples, step.duty, step.crowd, step.wait); got != step.gathers {
+			t.Errorf("%s: it gathers: %v", step.name, got)
+		}
+	}
+}

@@ -37,7 +37,10 @@ type Shedder struct {
 	// lags are the latest samples. Their median counts, so that a pause is no shortage.
 	lags  [5]time.Duration
 	lanes [lanes]throttle
-	duty  dutyWaits
+	// duty is of waits for a core, and storage of those for replies.
+	duty, storage dutyWaits
+	// gatherFor counts down the samples for which a crowd is gathered.
+	gatherFor int
 }
 
 // throttle is for the clients of one priority.
@@ -97,7 +100,26 @@ func (s *Shedder) AdmitStream(who Client) error {
 func (s *Shedder) NoteDuty(wait time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.duty.note(wait)
+	s.duty.note(wait > mostDutyWait)
+}
+
+// NoteStorage takes how much longer a query on duty has waited for its replies than the links explain.
+func (s *Shedder) NoteStorage(wait time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.storage.note(wait > mostStorageWait)
+}
+
+// GathersCrowd reports whether a crowd's queries should leave together. Their probes can fill the storage machines'
+// cores while this process has room. That refuses nobody, and costs each of them half a sweep.
+func (s *Shedder) GathersCrowd() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.gatherFor > 0 && s.hasLargeCrowd()
+}
+
+func (s *Shedder) hasLargeCrowd() bool {
+	return s.hasCrowd() && s.lanes[otherRounds].demand+s.lanes[otherQueries].demand > firstLimit
 }
 
 // Observe takes how long a message has just waited to be read, about 20 times a second.
@@ -110,6 +132,9 @@ func (s *Shedder) Observe(lag time.Duration) {
 	slices.Sort(sorted[:])
 	short := min(lag, sorted[len(sorted)/2]) > mostLag
 	keptWaiting := s.duty.endSample() && s.hasCrowd()
+	if s.gatherFor = max(0, s.gatherFor-1); s.storage.endSample() && s.hasLargeCrowd() {
+		s.gatherFor = gatherSamples
+	}
 	for lane := range longWork { // which is never shed
 		switch t := &s.lanes[lane]; {
 		case short && !slices.ContainsFunc(s.lanes[lane+1:longWork], t.outlasts):

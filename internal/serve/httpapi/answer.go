@@ -89,15 +89,21 @@ func (s *Server) answerSharing(c *call, q query.Query, shared *excerpt.List, lim
 // await returns once the query's storage nodes have replied or missed their
 // deadlines, and the request has a core.
 func (s *Server) await(c *call, q query.Query) (*control.PendingQuery, error) {
-	begin, turn := s.Node.Begin, c.permit.Later()
-	if s.awaiting.enter(c.client) {
-		begin = s.Node.BeginHurried
-	}
-	defer s.awaiting.leave(c.client)
-	pending := begin(s.Now(), q, func() {
+	turn, now := c.permit.Later(), s.Now()
+	ready := func() {
 		s.Released(1)
 		turn.Ready()
-	})
+	}
+	var pending *control.PendingQuery
+	switch outnumbered := s.awaiting.enter(c.client); {
+	case s.shedder.GathersCrowd():
+		pending = s.Node.BeginInCrowd(now, q, c.client.Duty, ready)
+	case outnumbered:
+		pending = s.Node.BeginHurried(now, q, ready)
+	default:
+		pending = s.Node.Begin(now, q, ready)
+	}
+	defer s.awaiting.leave(c.client)
 	defer s.Released(-1)
 	if !pending.Queued() {
 		s.Wake()
@@ -107,6 +113,9 @@ func (s *Server) await(c *call, q query.Query) (*control.PendingQuery, error) {
 	}
 	if c.client.Duty {
 		s.shedder.NoteDuty(turn.Waited())
+	}
+	if pending.Hurried() {
+		s.shedder.NoteStorage(s.Now().Sub(now) - turn.Waited() - 2*s.Node.RoundTrip())
 	}
 	return pending, nil
 }

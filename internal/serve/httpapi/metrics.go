@@ -74,6 +74,9 @@ func (m *metrics) gauge(name, help string, value func() int) {
 func (s *Server) addShardMetrics() {
 	m := s.metrics
 	m.registry.MustRegister(shardCollector{s}, vitalsCollector{s}, lockCollector{s})
+	m.gauge("levee_gathering_crowd", "1 while a crowd's queries leave together, because their probes kept those on duty waiting.", func() int {
+		return map[bool]int{true: 1}[s.shedder.GathersCrowd()]
+	})
 	m.gauge("levee_nodes_led", "Storage nodes that this process deals with by its own links, and not through a peer.", s.Node.Led)
 	promauto.With(m.registry).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "levee_ledger_behind_seconds", Help: "How long the oldest new batch or reply has waited to be entered. Answers are late by as much."},

@@ -6,6 +6,7 @@ import (
 
 	"example.com/levee/internal/ledger/query"
 	"example.com/levee/internal/proto/message"
+	"example.com/levee/internal/shard/fresh"
 )
 
 // askedFor delivers control 1's probe of a node.
@@ -157,5 +158,36 @@ func TestAFollowerAsksAtOnceForAQueryOnDuty(t *testing.T) {
 	r.BeginHurried(r.now(), r.pressure(50, 50), func() {})
 	if len(r.told) != 2 || r.told[0].Asks[0].Hurried || len(r.told[1].Asks) != 3 || !r.told[1].Asks[0].Hurried {
 		t.Errorf("it sends %+v", r.told)
+	}
+}
+
+func TestACrowdSharesOneProbeOfEachNodeAndAQueryOnDutyDoesNotWaitForThat(t *testing.T) {
+	r, crowd, duty := newRig(t), 0, 0
+	r.follow(1, 2, 3)
+	for _, h := range r.sub.holders {
+		r.probes.probe(h.node)
+		r.replyTo(r.told[len(r.told)-1].Asks)
+	}
+	r.told = nil
+	for range 50 {
+		r.BeginInCrowd(r.now(), r.pressure(50, 50), false, func() { crowd++ })
+	}
+	if len(r.told) > 0 {
+		t.Fatalf("the crowd has asked at once: %+v", r.told)
+	}
+	r.BeginInCrowd(r.now(), r.pressure(50, 50), true, func() { duty++ })
+	r.BeginInCrowd(r.now(), r.pressure(50, 50), false, func() { crowd++ })
+	if r.replyTo(r.told[0].Asks); duty != 1 || crowd != 0 {
+		t.Fatalf("the first reply has released %d on duty and %d others", duty, crowd)
+	}
+	if due := r.probes.gathering.Due().Sub(r.clock.Steady()); due > fresh.SweepEvery {
+		t.Fatalf("the crowd is held for %v", due)
+	}
+	r.after(fresh.SweepEvery)
+	r.probes.tick()
+	r.after(timerGrain)
+	r.probes.tick()
+	if r.replyTo(r.told[len(r.told)-1].Asks); len(r.told) != 2 || crowd != 51 {
+		t.Errorf("%d of the crowd are released, after %+v", crowd, r.told)
 	}
 }

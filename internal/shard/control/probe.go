@@ -194,7 +194,9 @@ func (p *prober) schedule(node *storageNode) {
 func (p *prober) sendQueued() {
 	for more := true; more; more = !p.arrivals.Attend(len(p.queue) > 0 || p.asks.due() != steady.Never) {
 		for _, t := range p.arrivals.Take() {
-			if !t.gathers() || !p.gathering.Hold(p.clock.Steady(), p.clock.Now(), t, t.isNational()) {
+			if t.crowded {
+				p.gathering.Keep(p.clock.Steady(), p.clock.Now(), t)
+			} else if !t.gathers() || !p.gathering.Hold(p.clock.Steady(), p.clock.Now(), t, t.isNational()) {
 				t.admit()
 			}
 		}

@@ -21,8 +21,8 @@ type PendingQuery struct {
 	round fresh.Round
 	// everyHolder is set if the backups must be waited for even where the part will be unavailable.
 	everyHolder bool
-	// hurried is set if its probes pass those that wait for their turn.
-	hurried bool
+	// hurried is set if its probes pass those that wait for their turn, and crowded if it waits for the next sweep.
+	hurried, crowded bool
 	// arrived is by the wall clock.
 	arrived roster.Time
 	// parts[i] is fixed when the query's i-th subregion is released. All are set before ready
@@ -63,6 +63,16 @@ func (n *Node) Begin(now roster.Time, q query.Query, ready func()) *PendingQuery
 func (n *Node) BeginHurried(now roster.Time, q query.Query, ready func()) *PendingQuery {
 	return n.begin(now, &PendingQuery{query: q, hurried: true, ready: ready})
 }
+
+// BeginInCrowd is Begin while a crowd's probes are too much for the storage machines. A narrow query on duty
+// is hurried, and every other waits for the next sweep, so that one probe of each node serves them all.
+func (n *Node) BeginInCrowd(now roster.Time, q query.Query, onDuty bool, ready func()) *PendingQuery {
+	hurried := onDuty && len(q.Subregions) < wideQuery
+	return n.begin(now, &PendingQuery{query: q, hurried: hurried, crowded: !hurried, ready: ready})
+}
+
+// Hurried reports whether the query's probes have waited for no others.
+func (t *PendingQuery) Hurried() bool { return t.hurried }
 
 // begin takes the lock only if no sweep of probes is under way. Otherwise the prober admits the query before its next burst.
 func (n *Node) begin(now roster.Time, t *PendingQuery) *PendingQuery {
@@ -129,7 +139,7 @@ const wideQuery = 64
 
 // gathers reports whether the query may wait for others, to share their probes. The process's own come seldom.
 func (t *PendingQuery) gathers() bool {
-	return len(t.parts) >= wideQuery && !t.hurried && !t.everyHolder
+	return len(t.parts) >= wideQuery && !t.hurried && !t.crowded && !t.everyHolder
 }
 
 // isNational reports whether the query is this shard's share of one about all of four shards or more.

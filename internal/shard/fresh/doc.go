@@ -16,7 +16,7 @@
 //
 // While 6 to 60 queries a second each ask about 64 subregions or more, and some of them overlap, they leave together
 // every 80 ms. That begins after 4 s of such load, and ends within 4 s of its end. Queries about all of four shards or
-// more leave together however many they are.
+// more leave together however many they are. So do a crowd's, while it keeps those on duty waiting for storage.
 //
 // # Counting copies
 //

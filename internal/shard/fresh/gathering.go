@@ -58,11 +58,16 @@ func (g *Gathering[Q]) Hold(now steady.Time, date roster.Time, q Q, national boo
 	if g.waiting++; !g.gathers() {
 		return false
 	}
+	g.Keep(now, date, q)
+	return true
+}
+
+// Keep holds a query until the next sweep, whatever the load. Done must not follow.
+func (g *Gathering[Q]) Keep(now steady.Time, date roster.Time, q Q) {
 	if len(g.held) == 0 {
 		g.leaveAt = now.Add(SweepEvery - time.Duration(uint64(date)%uint64(SweepEvery)))
 	}
 	g.held = append(g.held, q)
-	return true
 }
 
 func (g *Gathering[Q]) gathers() bool { return g.loaded >= steadySpans }
