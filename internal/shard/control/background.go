@@ -52,11 +52,3 @@ func (n *Node) saveLedger() (aside func(), more bool) {
 	}
 	return nil, true
 }
-
-func (n *Node) watchLosses() (aside func(), more bool) {
-	n.recordLosses()
-	for _, node := range n.layout.nodes {
-		node.faltered = false
-	}
-	return nil, false
-}

@@ -3,13 +3,27 @@ package control
 import (
 	"example.com/levee/api"
 	"example.com/levee/internal/alarm"
+	"example.com/levee/internal/shard/detect"
 	"example.com/levee/internal/shard/view"
 )
 
+// watchLosses takes a step of the detector's review.
+func (n *Node) watchLosses() (aside func(), more bool) {
+	detector := n.reader.detector
+	if !detector.Reviewing() {
+		n.watcher.WatchFaltering()
+		detector.BeginReview(n.clock.Now(), n.watcher.Unfaltering)
+		for _, node := range n.layout.nodes {
+			node.faltered = false
+		}
+	}
+	n.recordLosses(detector.Step(n.clock.Now(), n.watcher.Unfaltering))
+	return nil, detector.Reviewing()
+}
+
 // recordLosses files what the detector has found.
-func (n *Node) recordLosses() {
-	n.watcher.WatchFaltering()
-	for _, f := range n.reader.detector.Findings(n.clock.Now(), n.watcher.Unfaltering) {
+func (n *Node) recordLosses(findings []detect.Finding) {
+	for _, f := range findings {
 		if !n.layout.owned.Contains(f.Subregion) {
 			continue
 		}

@@ -14,8 +14,6 @@ const (
 	// skew is how far ahead of the clock a reading may be dated.
 	skew = 3 * time.Second
 
-	// trialsPerCall bounds the work of one call of Findings, to a millisecond or two.
-	trialsPerCall = 1024
 	// recentTrials is enough for relays that drop all they can.
 	recentTrials = 512
 
@@ -44,10 +42,11 @@ type Detector struct {
 	// traceOf and accounts hold the same accounts; the slice gives them an order.
 	traceOf map[traceID]*reportTrace
 	traces  []*reportTrace
-	// began and asked are the first and the latest call of Findings, and turn is
+	// began and asked are the times of the first review and of the last to have ended, and turn is
 	// the subregion to search first.
 	began, asked roster.Time
 	turn         int
+	review       review
 }
 
 // The tests, in the order in which an alarm gives their reasons.
@@ -223,57 +222,6 @@ func (d *Detector) blockTrial(taken roster.Time, carrier roster.SensorID, witnes
 		}
 	}
 	return t
-}
-
-// Findings returns the alarms to open, update or close. Call it about once a
-// second. Well says whether a subregion's storage node has been answering
-// without trouble since the last call.
-func (d *Detector) Findings(now roster.Time, well func(subregion int) bool) []Finding {
-	if d.began == 0 {
-		d.began, d.asked = now, now
-	}
-	for i := range d.subregions {
-		s := &d.subregions[i]
-		isWell := well(s.index)
-		if s.arrears.observe(now, isWell); now == d.began || !isWell {
-			s.troubled = now
-		}
-		// A clock that was fast must not blind the tests until its time has come.
-		s.dismissed = min(s.dismissed, now)
-		s.deadEndUntil = min(s.deadEndUntil, now.Add(deadEndFor))
-		s.shedUntil = min(s.shedUntil, now.Add(skew+shedFor))
-		s.comparator.rewind(now)
-	}
-	d.savings.save(max(0, now.Sub(d.asked)))
-	d.settleTraces(now)
-	for work, n := 0, 0; work < trialsPerCall && n < d.owned.Len(); n++ {
-		d.turn = (d.turn + 1) % d.owned.Len()
-		s := d.subregion(d.owned.First + d.turn)
-		// While the comparison keeps the alarm open, the relay test could add nothing.
-		if now.Sub(s.verdicts[byComparison].Latest) > quietFor/2 {
-			work += d.test(now, s, byRelays, &s.drops, (*alarmFigures).dropped)
-		}
-		work += d.test(now, s, bySpoils, &s.spoils, (*alarmFigures).spoiled)
-	}
-	var findings []Finding
-	for index := range d.owned.All {
-		s := d.subregion(index)
-		d.compare(s)
-		d.compareUnexcused(now, s)
-		d.checkRefusals(now, s)
-		if now.Sub(s.spoiledAt) > quietFor {
-			s.spoils = trialWindow{}
-		}
-		f, changed := d.finding(now, s)
-		if changed {
-			findings = append(findings, f)
-		}
-		if changed || d.saveDue(now, index) {
-			d.save(s)
-		}
-	}
-	d.asked = now
-	return findings
 }
 
 // test searches a trial window that has new failures, and returns the work done.

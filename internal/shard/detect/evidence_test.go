@@ -243,7 +243,7 @@ func TestATrialWaitsForTheWeatherAndKeepsEachSendingsPartsTogether(t *testing.T)
 	}
 	k.take(r)
 	k.sub().logged = k.plan.TimeOf(lost.Slot).Add(gaugeFor - 1)
-	if k.detector.settleTraces(k.now); len(k.sub().drops.trials) > 0 {
+	if k.detector.Findings(k.now, allWell); len(k.sub().drops.trials) > 0 {
 		t.Error("it is tried before the weather is known")
 	}
 	k.after(time.Minute)

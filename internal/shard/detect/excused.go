@@ -30,7 +30,7 @@ func (d *Detector) compareUnexcused(now roster.Time, s *subregion) {
 	}
 }
 
-// Excused reports whether the last call of Findings has found that an owned subregion loses too many
+// Excused reports whether the last review has found that an owned subregion loses too many
 // alarming readings, but only by counting what its storage node's trouble excuses.
 func (d *Detector) Excused(index int) bool {
 	s := d.subregion(index)

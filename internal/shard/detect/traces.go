@@ -159,21 +159,6 @@ func (d *Detector) note(now, taken roster.Time, author *report.Header, n report.
 	r.changed = true
 }
 
-// settleTraces brings the trial windows up to date, and forgets old traces.
-func (d *Detector) settleTraces(now roster.Time) {
-	d.traces = slices.DeleteFunc(d.traces, func(r *reportTrace) bool {
-		d.countLateCouriers(r)
-		if r.changed && r.home != nil && len(r.handoffs) > 0 {
-			d.updateTrial(r)
-		}
-		if now.Sub(r.at) < traceFor {
-			return false
-		}
-		delete(d.traceOf, r.traceID)
-		return true
-	})
-}
-
 const (
 	// relayShare is the relay test's part of the allowance.
 	relayShare = 0.3

@@ -1,0 +1,48 @@
+# Small answers, and the slowest in a flood
+
+Two misses had not been traced. Small answers [were slower than 0.6.0's](flooded-shard-again.md), and a flooded shard's [p99 at 5 queries a second](cost.md#a-flooded-shard) was 149 ms, against a target of 50.
+We took them for one fault, and suspected the quiet process's single thread, gathered probes, the tags' keys and the shedder's lock. They have different causes, and none of those four.
+
+## Small answers
+
+```sh
+go run ./bench/postgres -subregions 32 -workloads example:256 -roofline=false -rounds 3 -each 2s -seed 71650 -account
+```
+
+This ran three times in turn on a quiet 32-core EPYC. Each cell is the range of the runs. The last five rows are from the profiled round, in µs an answer.
+
+| | 0.6.0 | `298ba622` |
+|---|--:|--:|
+| Answers a second | 26,000 to 29,000 | 22,200 to 23,500 |
+| p99, ms | 16.2 to 18.3 | 26.4 to 27.5 |
+| CPU for an answer, µs | 128 to 143 | 164 to 175 |
+| Writing JSON | 5.4 to 8.6 | **12.7 to 16.1** |
+| Allocating and collecting | 10.8 to 12.2 | 12.3 to 15.6 |
+| The scheduler | 4.1 to 4.9 | **5.4 to 8.3** |
+| The gate | 11.0 to 13.9 | 14.2 to 15.4 |
+| Sockets and `net/http` | 53 to 59 | 58 to 64 |
+
+**The process ran 32 threads on 4 cores.** The profile had 4.4% in the runtime's `asyncPreempt`, which 0.6.0's lacked. The benchmark moves a running process to its cores, and Go follows such a move only until a program sets the number of threads itself.
+A control process has done that since [it keeps to one thread while it is quiet](cost.md), and it went back to the number that it had at its start. An operator who lowers a container's share of CPU would have met the same.
+It now asks the runtime again before it takes more threads, and every 5 s while it has several. By itself that took the p99 to 19 to 21 ms, and left the CPU at 158 to 169 µs, where 0.6.0 took 125 and 134. Its third run is void, since the host withheld 120 s.
+
+**An answer made about 9.5 kB of garbage, where 0.6.0's made 5.3.** A table of minutes, which only gaps and series need, was 2.3 kB of that. It is now made when it is first needed. A district's record, which the gate made for each request and mostly threw away, was 0.24 kB.
+`BenchmarkExample` went from 21.6 to 16.3 µs by the first, as medians of 15 runs in turn on a crowded machine.
+
+**Each row is spelt anew.** 0.6.0 kept the text of a calm answer's rows, and [a flood's answers gave that up](flooded-answers.md#the-rows). The cost was then too small to measure. It is about 4% of an answer on these processors.
+
+| Tried for the rows | Result | Kept |
+|---|---|---|
+| Load all that they need from the tables first, so that the cache's misses overlap | That loop took 1.6 to 2.5% of an answer, and the writer still took 4 to 6%. So misses are not the cause | No: [the patch](small-answers-again-warm.patch) |
+| Work out every offset before the first write, for processors that let no read pass a write | 13.9 µs for 16.3, within ranges that both span a factor of three | No: [the patch](small-answers-again-offsets.patch) |
+| Keep the text of sparse rows again | Not built. It would be a second way to write a row, with memory to account for, to gain about 3% where the cache is warm | No |
+
+## The slowest queries in a flood
+
+We logged each request's waits, and took the runtime's trace of both replicas for 25 s. The slow queries were of every width, and had waited for their probes, not for a core. None was wide enough to be gathered.
+They were as slow with four threads as with one. **The detector held the lock for 28 ms in each second,** on average, and for 50 to 60 ms when every subregion's comparison came due. `levee_lock_held_seconds` had shown it all along.
+
+It walks every alarming reading of the last 100 s, which is 63,000 in such a shard. A query needs the locks of both replicas, since each leads some of its nodes. So about one in twenty met a review, and the p99 was the length of a long one, with whatever had piled up behind it.
+
+A review now goes in steps of a few milliseconds, as the other background work does. Steps are counted in work and not timed, so a simulation still repeats exactly. A small network's review is still one step.
+Reports come between the steps, so each step asks again which nodes are well. Otherwise a loss could be judged without the trouble that excuses it.
