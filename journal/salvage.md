@@ -42,6 +42,7 @@ At first they were left out, so whatever had been posted since the backup was lo
 - **Its form is checked too.** The decoder panics on bad bytes, which is right for a store, but a former root's thief can sign a batch.
 - **An instrument need not be declared.** Readings are kept under its name and unit, so they are taken, and show once it is. To declare it unasked would undo a removal that the operator had made since the restore.
 - **A second value for one time goes in,** and makes the answer `suspect`, as it would if it were posted. A sensor's goes to the CSV file, but there a second version accuses the sensor.
+- **The file has each batch of posts once.** With every store's copy, 1.5 million readings of a network on one machine were sent seven times.
 - **A shard waits for the holders itself.** With posts coming all the time they are always a step behind the log, so a later try could not tell whether they have the imported ones.
 
 ## What stayed, against the plan

@@ -9,9 +9,9 @@ In all four the flood had spent the relays' budget, and the alarm had counted ne
 
 | Seed | The study gave | What that ask was | What the rolls said |
 |---|--:|---|---|
-| 104, 80 m | 123 s | About another subregion | They were empty for two minutes. From 156 s on they named all 170 living, and none of the drowned |
+| 104, 80 m | 123 s | About another subregion | They were empty for two minutes. From about 150 s on they named all 170 living, and none of the drowned |
 | 201, 80 m | 190 s | The same | From 50 s on they named 171 or more of 178 living. The drowned were soon all that they lacked |
-| 205, a third | 295 s | The same | They were empty until 30 s, and named half of the subregion from 125 s on |
+| 205, a third | 295 s | The same | They were empty until 30 s, and named half of the subregion from about 110 s on |
 | 208, 80 m | 713 s | After the repair | They named 57. The drowning had broken the chain, and the 101 living beyond it were absent too |
 
 So **none of the four had asked about its drowning in the outage**, and in three the control process knew exactly who had drowned. A cell's step does not fall while its sensors are unheard, and rolls only add, so there was no step left to pass.
@@ -38,9 +38,24 @@ Rolls change nothing in the radio, so rules could be tried on the records. These
 | 105 s | 0 | 137 s |
 | 75 s, but of a quarter | 2 | 107 s |
 
-A quarter would have told seed 208 after 76 s. But with nobody dead, two twins had rolls that named a fifth and lacked 100 or more for 40 s and longer, which looks the same. So that case is left.
+A quarter would have told seed 208 after 76 s. But with nobody dead, two twins had rolls that named a fifth and lacked 88 or more for two rolls, which looks the same. So that case is left.
 
 On 26 further such pairs, that rule made 7 more false asks, in three twins, where 5 to 24 living sensors were cut off. So the row now needs a twentieth of the subregion, and as many again to ask again. It also needs a silence that has counted half of the subregion, since a smaller one asks by itself.
+
+## Before and after
+
+An ask counts if a cell of the struck subregion makes it, at least 30 s after the drowning and before the repair. The study now counts so too, but for the repair.
+
+| Runs of 80 m or a third | Asked within 120 s | Never asked in the outage | Slowest | Asks in the twins with nobody dead |
+|---|--:|--:|--:|--:|
+| Seeds 501 to 513, not seen before: 26 | 24; **26** | 2; **0** | 109; 109 s | 82; **82** |
+| 16 that never asked, of the 43 worst draws on which the rule was chosen | 0; 7 | 16; 1 | 220 s | |
+| The four twins in which the first rule had asked more | | | | 44; 46 |
+
+In one of the 26 the twin asked at about the same moment, so that ask may be chance. The two further false asks are in seed 423, in which 11 to 20 living sensors were cut off at the levee's end.
+The one that still never asks is seed 307, where only five of the drowned had last reported in that subregion. Seed 208 is the 17th that never asked, and still does not. Of the first four, seed 201 now asks after 110 s, 205 after 185 s and 104 after 220 s.
+
+**So the target of 120 s is still missed in the worst draws.** In 104 and 205 the rolls did not tell the drowned from the living until 147 and 111 s, and the wait for three sound ones adds 75 s. Until then the desk knew all that the control process did: the whole subregion was unheard, and might have drowned.
 
 ## Also found
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"compress/gzip"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,6 +44,8 @@ type Writer struct {
 	part  api.Salvage
 	size  int
 	err   error
+	// writtenPosts has their hashes.
+	writtenPosts map[[sha256.Size]byte]bool
 }
 
 // Write makes a salvage file, which is whole and on disk if it exists. first has the revisions.
@@ -52,7 +55,7 @@ func Write(path string, first api.Salvage, fill func(*Writer) error) error {
 		return err
 	}
 	packed := gzip.NewWriter(file)
-	w := &Writer{lines: json.NewEncoder(packed), part: first}
+	w := &Writer{lines: json.NewEncoder(packed), part: first, writtenPosts: map[[sha256.Size]byte]bool{}}
 	w.flush()
 	err = fill(w)
 	w.flush()
@@ -66,16 +69,29 @@ func Write(path string, first api.Salvage, fill func(*Writer) error) error {
 func (w *Writer) Add(scan disk.Scanner) error {
 	damage := segment.Every(scan, func(signed []byte) bool { return w.add(&w.part.Segments, &w.Segments, signed) })
 	reports, posts, err := signedlog.BatchKeys(scan)
-	return errors.Join(damage, cmp.Or(w.addBatches(scan, reports, &w.part.Batches, &w.Batches), w.addBatches(scan, posts, &w.part.Posts, &w.Posts), err))
+	addReports := func(signed []byte) bool { return w.add(&w.part.Batches, &w.Batches, signed) }
+	return errors.Join(damage, cmp.Or(visitValues(scan, reports, addReports), visitValues(scan, posts, w.addPost), err))
 }
 
-func (w *Writer) addBatches(scan disk.Scanner, keys [][]byte, list *[][]byte, count *int) (damage error) {
+// visitValues goes on past a key that cannot be read.
+func visitValues(scan disk.Scanner, keys [][]byte, visit func(value []byte) bool) (damage error) {
 	for _, key := range keys {
-		if err := scan(key, disk.Delete(key).End, func(_, signed []byte) bool { return w.add(list, count, signed) }); err != nil {
+		if err := scan(key, disk.Delete(key).End, func(_, value []byte) bool { return visit(value) }); err != nil {
 			damage = err
 		}
 	}
 	return damage
+}
+
+// addPost writes each batch once. Posts never expire, and one machine can have five copies or more of years of them.
+func (w *Writer) addPost(signed []byte) bool {
+	sum := sha256.Sum256(signed)
+	if w.writtenPosts[sum] {
+		w.Posts++
+		return true
+	}
+	w.writtenPosts[sum] = true
+	return w.add(&w.part.Posts, &w.Posts, signed)
 }
 
 func (w *Writer) add(list *[][]byte, count *int, signed []byte) bool {
