@@ -128,3 +128,21 @@ faults: [{what: cut, who: storage 0-2, from: backhaul, at: 30s, for: 2m}]`)
 		t.Errorf("%d of the %d latest alarming readings do not show", lacking, all)
 	}
 }
+
+// Until a receipt has come by, a relay refuses most ordinary readings. Each that it refuses waits a period, and holds the watermark back.
+func TestAFloodsOrdinaryReadingsArriveAgainSoonAfterAllLinksReturn(t *testing.T) {
+	t.Parallel()
+	const repair = 90 * time.Second
+	w := watch(t, `
+layout: {subregions: 8}
+deployment: {replicas: 1}
+radio: {loss: 0.12}
+values: {floods: [{subregions: all, at: 5s, rise: 5s, share: 0.5}]}
+faults: [{what: cut, who: storage 0-7, from: backhaul, at: 30s, for: 1m}]`)
+	w.runUntil(repair + 30*time.Second)
+	ordinary := func(e truth.Event) bool { return !alarming(e) }
+	lacking, all := w.unshown(repair+5*time.Second, repair+12*time.Second, false, ordinary)
+	if all < 50 || lacking*12 > all {
+		t.Errorf("%d of %d ordinary readings have not come by the watermark", lacking, all)
+	}
+}

@@ -25,13 +25,14 @@ type relay struct {
 	deaf             transceiver.Addr
 	// unheard says that nobody answers its own readings.
 	unheard bool
+	inFlood bool
 }
 
 func (r *relay) Locate(roster.Time) transceiver.Fix                         { return transceiver.Fix{X: r.x, Y: 30} }
 func (r *relay) Handed(roster.Time, *report.Header, transceiver.Addr, bool) {}
 func (r *relay) Answered(roster.Time, Stub)                                 {}
 func (r *relay) Unheard() bool                                              { return r.unheard }
-func (r *relay) InFlood() bool                                              { return false }
+func (r *relay) InFlood() bool                                              { return r.inFlood }
 func (r *relay) Receipted() bool                                            { return true }
 
 func (r *relay) Key() *keys.MAC { return authority.Sensor(r.plan, 0).MAC() }

@@ -80,7 +80,7 @@ func (r *Router) knownCutOff(now roster.Time, node int) bool {
 // receipt shows that an outage is over, so sensors that refused each other's first tries would stay unheard after it.
 func (r *Router) givesWay(now roster.Time, h *report.Header, holder uint8) bool {
 	first := r.rankOf(now, h) == firstTry
-	keepsRank := !r.owner.InFlood() && (r.urgent(h) || first) || first && holder == 0 && h.Alarming(r.plan) && now < r.loggingUntil
+	keepsRank := !r.owner.InFlood() && (r.urgent(h) || first) || first && holder == 0 && r.worthLogging(now, h)
 	return r.CallsInVain(now, h, holder) || r.TrainsRun(now) && r.owner.Unheard() &&
 		(holder != 0 && !r.Affords(now, futileFailover) || !keepsRank && r.pressure(now).refuses(backlog))
 }
@@ -88,3 +88,12 @@ func (r *Router) givesWay(now roster.Time, h *report.Header, holder uint8) bool 
 // A primary that is only cut off logs what it hears, and shows that the moment its link is back. One that has only stalled is soon back.
 // So even in a flood, the first try of an alarming reading keeps its rank for loggingFor periods after a relay has seen a primary answer.
 const loggingFor = 4
+
+// An ordinary reading's keeps it too, unless testsOfTheWay reports have just gone to that primary by the relay. Only their receipts can show
+// the relay that the link is back. More would take budget that the trains need: see journal/resends-once.md.
+const testsOfTheWay = 2
+
+// worthLogging reports whether a first try to a primary keeps its rank in a flood.
+func (r *Router) worthLogging(now roster.Time, h *report.Header) bool {
+	return now < r.loggingUntil && h.HasReading && (h.Alarming(r.plan) || r.paths.countTo(now, h.Subregion) < testsOfTheWay)
+}

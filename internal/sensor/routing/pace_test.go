@@ -20,6 +20,13 @@ type sending struct {
 
 // offer brings the sending from some sensor that has just taken a reading. It returns the hops that follow, each of which costs 5 ms.
 func (r *relay) offer(s sending) []transceiver.Frame {
+	hops, stub := r.offerUnanswered(s)
+	r.Hear(r.now, transceiver.Frame{From: 1, To: 0, Payload: Receipts{Stubs: []Stub{stub}}.Encode()})
+	return hops
+}
+
+// offerUnanswered is offer, but it returns the receipt too, which never comes.
+func (r *relay) offerUnanswered(s sending) ([]transceiver.Frame, Stub) {
 	var slot roster.Slot
 	for _, id := range r.plan.Members(40) {
 		if due := (roster.Slot{Sensor: id, Period: r.plan.LastDue(id, r.now)}); id&1 == 1 && r.plan.TimeOf(due) > r.plan.TimeOf(slot) {
@@ -31,10 +38,7 @@ func (r *relay) offer(s sending) []transceiver.Frame {
 	encoded := reading.Encode(r.plan, keys.Authority{}.Sensor(r.plan, slot.Sensor).MAC())
 	r.Learn(r.now, 1, &Beacon{Fix: transceiver.Fix{X: r.x + 30, Y: 30}})
 	r.Hear(r.now, transceiver.Frame{From: transceiver.Addr(100 + r.random.IntN(20)), To: 0, Payload: Parcel{Encoded: encoded}.Frames(0)[0]})
-	hops := r.finishHops(true, 5*time.Millisecond)
-	stub := Stub{Ref: RefOf(report.IDOf(encoded))}
-	r.Hear(r.now, transceiver.Frame{From: 1, To: 0, Payload: Receipts{Stubs: []Stub{stub}}.Encode()})
-	return hops
+	return r.finishHops(true, 5*time.Millisecond), Stub{Ref: RefOf(report.IDOf(encoded))}
 }
 
 // First tries take a fifth of the budget, and the repeats would take twice all of it.

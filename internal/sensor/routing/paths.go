@@ -124,6 +124,16 @@ func (t *paths) futile(now roster.Time, destination int) bool {
 	return unanswered >= futileAfter
 }
 
+// countTo counts the reports that have passed on their way to a primary, so lately that their receipts could still come by.
+func (t *paths) countTo(now roster.Time, primary int) (count int) {
+	for i := range t.list {
+		if p := &t.list[i]; int(p.destination) == primary && !p.toBackup && now.Sub(p.at) <= pathLife {
+			count++
+		}
+	}
+	return count
+}
+
 // failsOver reports whether a stub is for a report that went to a backup.
 func (t *paths) failsOver(s Stub) bool {
 	return slices.ContainsFunc(t.list, func(p path) bool { return p.toBackup && p.report.ref() == s.Ref })
