@@ -1,4 +1,4 @@
-# What a node logs after a stall
+# Ending an overload: what is logged again, and what relays refuse
 
 ## The problem
 
@@ -43,3 +43,25 @@ These are four seeds of 8 subregions each, with the new price, after a pause of 
 One lost packet brings a wait note, so going by those changed a healthy flood on `storm-cellular`: its worst time to surface went from 2.8 to 3.2 s, in one run. Going by the queue left it as it was.
 
 I expected most from not adopting a backup's copy, since each late reading is logged three times. It gained next to nothing, and it would let a forgery keep a true reading from its primary. The count of batches matters, and that of reports far less.
+
+## What held the watermark back
+
+On real processes the parts were then available within 15 s, but the watermark of a query about 40 subregions stayed 18 s old for 40 to 55 s. [The last table](flooded-shard-again.md#overloads) put that down to sensors that still resend. That was wrong.
+
+We counted each refusal of a relay by its rule. In a flood, a relay that carries trains refuses the first sendings of ordinary readings, until a receipt comes by. One that passes nothing sees no receipt. So the less used relays went on refusing long after the repair.
+A sensor that nobody has answered sends its reading only once, and its witnesses' reports fare no better. The slot is then silent for a period, and one such slot holds a whole answer's watermark.
+
+A relay now passes an ordinary first sending unless two reports have gone by it to that primary in the last 10 s. It does so only while the primary has lately answered, if only with a note, so a long power cut is as it was.
+
+| A relay passes ordinary first sendings | Watermark is fresh again after a cut of 60 s; 3 min | Alarming readings that come out of a long cut: near a link; far from one |
+|---|--:|--:|
+| Never, as before | 35; 55 s | 98.3; 97.2%, and 98.7; 96.3% |
+| If no report has gone by in 10 s | 25; 50 s | 98.1; 97.3% |
+| **If fewer than two have** | **15; 40 s** | **98.2; 97.0%, and 98.3; 95.8%** |
+| … also to a primary that has long been silent | Not run; 25 s | 98.0; 96.4%. In a power cut 96.3; 94.1%, against 97.0; 95.2% |
+| Always | 10 s; not run | 96.9; 95.1% |
+
+The first column is one seed of 12 subregions with 50% alarming, looked at every 5 s. The second is `levee study sight --apart 20 --fault cut --share 0.5 --for 6m`, with seed 61 and in two rows 62 too. The danger alarms came at the same times in all rows.
+
+**This is a trade.** In a deep flood, up to half a percent more of the alarming readings stay in until the repair. The last two rows would end an overload sooner, and were left because they cost more of those.
+A bit in the beacon, by which relays told each other of receipts, would cost the trains nothing. It was not built: anyone can forge a beacon.
