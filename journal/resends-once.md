@@ -65,3 +65,5 @@ The first column is one seed of 12 subregions with 50% alarming, looked at every
 
 **This is a trade.** In a deep flood, up to half a percent more of the alarming readings stay in until the repair. The last two rows would end an overload sooner, and were left because they cost more of those.
 A bit in the beacon, by which relays told each other of receipts, would cost the trains nothing. It was not built: anyone can forge a beacon.
+
+One seed in about a hundred used to call living sensors stopped, beside a detour that had failed. With this change none of 540 does. We did not trace why, so the known issue stays listed.

@@ -11,7 +11,6 @@ import (
 
 	"example.com/levee/api"
 	"example.com/levee/internal/judge/check"
-	"example.com/levee/internal/platform/known"
 	"example.com/levee/internal/run/sim"
 	"example.com/levee/internal/world/scenario"
 	"example.com/levee/internal/world/truth"
@@ -204,8 +203,8 @@ func TestADetourThatFailsCallsNobodyDrownedAndHidesNoFlood(t *testing.T) {
 	}
 }
 
-// One seed in about a hundred shows it. If a change moves the draws, look for another before you call it gone.
-func TestKnownIssueTheLivingBesideADetourThatFailsAreSaidToHaveStopped(t *testing.T) {
+// One seed in about a hundred failed, this among them, while relays that carried trains refused every ordinary reading.
+func TestTheLivingBesideADetourThatFailsAreNotSaidToHaveStopped(t *testing.T) {
 	t.Parallel()
 	sc := detourScenario(t, 400, "{what: power-loss, who: storage 0, at: 1m, for: 7m}")
 	sc.Seed = 25
@@ -213,7 +212,9 @@ func TestKnownIssueTheLivingBesideADetourThatFailsAreSaidToHaveStopped(t *testin
 	if err != nil {
 		t.Fatal(err)
 	}
-	known.IssueIf(t, strings.Contains(result.Details(), "stopped reporting"), "an alarm says that sensors have stopped, and none has")
+	if strings.Contains(result.Details(), "stopped reporting") {
+		t.Error("an alarm says that sensors have stopped, and none has")
+	}
 }
 
 // A node that is only cut off still takes its sensors' digests, so those whose reports miss the detour leave no trace.
