@@ -39,6 +39,18 @@ That run had 50 queries a second, 21 streams, 2 consoles and 3 lists a second. 5
 
 One in 250 of the truth's readings was then removed, moved, changed or doubled. The old check and the new each found 3,148,101 breaches of eight rules, with the same examples and the same figures.
 
+## A zone's check of the national center
+
+At full size that took 15 minutes in each of 25 zones. I profiled one zone of 40 subregions on the first 200 MB of the streams of a flood of 1,000, once before and once after, on busy cores. The truth of that run was gone, so every row of the zone counted as forged. Both builds gave the same counts and examples.
+
+| CPU, s | Before | After | By |
+|---|--:|--:|---|
+| Decoding, on one core | 44 | 12 | An event's entries are stored as an answer's are, and not as JSON |
+| Adding up the events | 5.2 | 1.7 | A zone keeps only the parts that its sensors can reach. The zone that has a part adds it up, and each still adds up any entry that is in no part |
+| All | 59 | 23 | |
+
+The center's overviews and answers were not in that profile.
+
 ## What stands in the way
 
 By a profile before the last step, about 30% of the CPU decodes JSON: streams' events, on one core, and the truth. Matching a row takes 14 ns, which is mostly reading 80 bytes from memory.

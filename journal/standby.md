@@ -51,7 +51,7 @@ Real processes on one shared machine, one run each, with `levee bench surge`. Th
 
 **The last misses the target of 60 s.** The standby read 640 MB with about 90 s of CPU, of which a third is signatures, and control waited for a core longer than it ran. It also had only one fetch out for each core. A turn lasts a beat at most, so on slow links four of them bring under 4 MB a second. A waking standby now has 24, which took the slowest of 40 simulated subregions on `cellular` from 58 s to 27 s. The full shard has not been run since.
 
-In the first run, all 136 alarming readings of the lost shard's first minute reached the stream, the last after 14 s. The other two missed guards on unread history: long windows stay `unavailable` past the three minutes, and list the witnessed readings that they lack as gaps.
+In the first run, all 136 alarming readings of the lost shard's first minute reached the stream, the last after 14 s. The other two missed guards on unread history: long windows stay `unavailable` past the three minutes, and [listed](lost-shard-guards.md) the witnessed readings that they lack as gaps.
 
 A sleeping standby takes about a hundredth of a core, and its store is 48 KB.
 

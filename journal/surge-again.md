@@ -38,7 +38,7 @@ No `complete` was wrong and no row false, in 11.2 million answers and 548,000 st
 
 - 2.7% of healthy parts were `unavailable`, where the bound is 0.1%. Nearly all were in the four shards that had nodes on that one machine, with 5 to 17%. Nine more shards had 0.1 to 0.6%, and twelve were within the bound.
   Late nodes are now probed less often, and this run cannot tell whether that helped or hurt.
-- 22% of naturally lost readings were `undetermined`, where the bound is 10%. Not traced.
+- 22% of naturally lost readings were `undetermined`, where the bound is 10%. They were [traced later](lost-shard-guards.md).
 - Both slowed control processes were at one site, so the checker blamed that site for each such part, 508,000 times, and for 69 `node-down` alarms. Nine in ten were in those same four shards, which had no slow control process. The rule does not know of hosts, and I left it.
 
 ### How long it took
@@ -68,7 +68,7 @@ Times are the typical request and the slowest 1%, in ms, over minutes 11 to 27. 
 | 23 to 26 | The flood alone | 1.4 to 1.7 | 1.2 to 1.6 | 460 ms |
 
 Every one of 2.9 million alarming readings with a link came by the center's stream, the last after 123 s, and all but 35 of 170,000 without one. The 14 s were in every flooded district at once, so a stream had probably moved. One of the five had no label for 43 s.
-The wholly flooded shard that was lost answered the staff for ten minutes after 31 s, and all its readings came by stream within 38 s. By the center's own requests the checker gives 84 s, which I did not trace.
+The wholly flooded shard that was lost answered the staff for ten minutes after 31 s, and all its readings came by stream within 38 s. By the center's own requests the checker gives 84 s, which was [sampling](lost-shard-guards.md#the-centers-84-s).
 
 ### Half, 90% and the last
 
@@ -123,4 +123,4 @@ Neither fix has run at this size.
 | The lost shard, of 20 subregions | Ten minutes answered after 19 s. The check counted no alarming reading in its first minute |
 | Time to surface by stream | 1.1 s at p99, 2.9 s in the worst district and minute, and 3.3 s for the worst reading |
 | The staff's wait, typical and p99 | 205; 393 ms, and 212; 408 in the crowd. None failed |
-| Guards | One was missed: all 93 listings of a naturally lost reading were `undetermined`. The run at full size missed the same one, and neither is traced |
+| Guards | One was missed: all 93 listings of a naturally lost reading were `undetermined`. The run at full size missed the same one, for [the same reason](lost-shard-guards.md) |

@@ -94,7 +94,7 @@ func TestAStandbyVouchesForNothingWhileASkippedRivalMayBeRecent(t *testing.T) {
 	}
 }
 
-// On a real machine some message has nearly always waited for a moment, so the grace is seldom zero.
+// On a real machine messages wait for a moment, so the grace is seldom zero for long.
 func TestAStandbyReadsHistoryWhileItIsBusyButNotWhileItIsShortOfCPU(t *testing.T) {
 	b := oldBench(t)
 	grace := 3 * time.Second
