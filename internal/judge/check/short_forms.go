@@ -42,22 +42,29 @@ func labelsOf(o *api.BriefOverview) (*api.Answer, error) {
 
 // brief checks the labels of an overview by district, and that no district has less than its complete subregions have stored.
 func (j *judge) brief(o *api.BriefOverview, parts []*part) {
-	own := map[int]*part{}
+	var complete []*part
+	place, readings := map[int]int{}, 0
 	for _, p := range parts {
-		if p.own {
-			j.availability(p)
-			j.suspicion(p)
-			own[p.Subregion] = p
+		if !p.own {
+			continue
+		}
+		j.availability(p)
+		j.suspicion(p)
+		if p.Label == api.Complete {
+			_, first, end := j.window(p)
+			place[p.Subregion], complete, readings = len(complete), append(complete, p), readings+end-first
 		}
 	}
+	extents := make([]extent, len(complete))
+	j.each(len(complete), readings, func(i int) { extents[i] = j.stored(complete[i]) })
+
 	for _, d := range o.ByDistrict {
 		subregions, _ := api.ParseSubregions(d.Subregions) // labelsOf has read them
 		stored := noReadings()
 		var last *part
 		for _, s := range subregions {
-			if p := own[s]; p != nil && p.Label == api.Complete {
-				j.addStored(&stored, p)
-				last = p
+			if i, ok := place[s]; ok {
+				stored, last = stored.with(extents[i]), complete[i]
 			}
 		}
 		if stored.count > 0 && (d.Matches < stored.count || d.Highest == nil || *d.Highest < stored.highest) {

@@ -113,6 +113,10 @@ func (e *extent) add(value float64) {
 	}
 }
 
+func (e extent) with(o extent) extent {
+	return extent{e.count + o.count, min(e.lowest, o.lowest), max(e.highest, o.highest)}
+}
+
 func (e extent) holds(o extent) bool {
 	return e.count >= o.count && e.lowest <= o.lowest && e.highest >= o.highest
 }
@@ -142,19 +146,20 @@ func (j *judge) summary(p *part, s *api.Summary) {
 	if s.Label != api.Complete || shown.holds(due) {
 		return
 	}
-	stored := noReadings()
-	if j.addStored(&stored, p); !shown.holds(stored) {
+	if stored := j.stored(p); !shown.holds(stored) {
 		j.broke(completeIsWhole, p, "its summary is of %+v, but the readings stored are %+v", shown, stored)
 	}
 }
 
-// addStored adds the readings that a part must count if it is complete.
-func (j *judge) addStored(stored *extent, p *part) {
+// stored returns the readings that a part must count if it is complete. It changes nothing.
+func (j *judge) stored(p *part) extent {
+	stored := noReadings()
 	for _, r := range j.wanted(p) {
 		if r.time <= p.answer.Watermark && j.mustCount(r, p.asked) {
 			stored.add(r.value)
 		}
 	}
+	return stored
 }
 
 // mustCount reports whether a complete part that covers a reading must have it.
