@@ -45,6 +45,9 @@ At first they were left out, so whatever had been posted since the backup was lo
 - **The file has each batch of posts once.** With every store's copy, 1.5 million readings of a network on one machine were sent seven times.
 - **A shard waits for the holders itself.** With posts coming all the time they are always a step behind the log, so a later try could not tell whether they have the imported ones.
 
+On real processes, 1.5 million readings were posted after a backup, and imported while other posts came and a replica restarted. Their CSV answers were the same as before, and again after every control disk had been wiped.
+The printed count lacked the 120,000 whose reply that restart had lost. With a storage node down the import exited with 3, and another network refused the file.
+
 ## What stayed, against the plan
 
 The review expected 1,500 lines to go and 500 to come. About 1,400 went, and as many came, since that change also brought the stamp, three kinds of restore, the dating of old backups and a migration. Salvage and import alone are about 850.

@@ -50,6 +50,7 @@ An ask counts if a cell of the struck subregion makes it, at least 30 s after th
 |---|--:|--:|--:|--:|
 | Seeds 501 to 513, not seen before: 26 | 24; **26** | 2; **0** | 109; 109 s | 82; **82** |
 | 16 that never asked, of the 43 worst draws on which the rule was chosen | 0; 7 | 16; 1 | 220 s | |
+| A power cut of five in a flood, seeds 701 to 710, twins only | | | | 84; **84** |
 | The four twins in which the first rule had asked more | | | | 44; 46 |
 
 In one of the 26 the twin asked at about the same moment, so that ask may be chance. The two further false asks are in seed 423, in which 11 to 20 living sensors were cut off at the levee's end.
@@ -57,6 +58,10 @@ The one that still never asks is seed 307, where only five of the drowned had la
 
 **So the target of 120 s is still missed in the worst draws.** In 104 and 205 the rolls did not tell the drowned from the living until 147 and 111 s, and the wait for three sound ones adds 75 s. Until then the desk knew all that the control process did: the whole subregion was unheard, and might have drowned.
 
+With no flood, the stricter study gives what the old one did. With seeds 601 to 605, the slowest of ten runs took 93 s behind a dead node, and 106 s behind a lost tower.
+
 ## Also found
+
+In two of five runs behind a lost tower, the alarm said "stopped reporting" 220 s later once the study's desk acknowledged. It does so without the second row too. I did not trace that.
 
 A sensor whose digests were carried, but which the rolls lacked, was added to the list of the absent at every heartbeat. That list had 1,063 entries for 200 sensors.
