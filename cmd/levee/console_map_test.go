@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
-	"github.com/chromedp/chromedp/kb"
 )
 
 var consoleSubregions = flag.String("console-subregions", "12", "the size of the network in TestConsoleOpensOnTheMap")
@@ -16,15 +15,23 @@ var consoleSubregions = flag.String("console-subregions", "12", "the size of the
 func TestConsoleOpensOnTheMap(t *testing.T) {
 	path := findBrowser(t)
 	t.Parallel()
+	if *consoleNetwork != "" {
+		walkRunningNetwork(t, path, running{T: t, dir: *consoleNetwork}.info())
+		return
+	}
 	_, r := up(t, t.TempDir(), "testdata/coast.yaml", "--subregions", *consoleSubregions)
 	r.awaitComplete(4)
+	walkEachWay(t, func(t *testing.T) *walk {
+		return beginWalk(openPage(t, path), r.info().Control[0]+"/#token="+r.info().Token, sought{
+			card: []string{"Danger (", "Toe drain km 41.5", "protects Eastwick"}, district: ".tile[data-key=North]",
+			trust: "of 6 subregions", verdict: "above 80 kPa in subregion 1", tabs: 4,
+		})
+	})
 	for _, step := range []struct {
 		name string
 		run  func(page, running)
 	}{
-		{"a boil's readings are two clicks away", readingsAreTwoClicksAway},
-		{"the keyboard does the same", keyboardReachesTheReadings},
-		{"a phone has the map first", phoneHasTheMapFirst},
+		{"the map shows danger and doubt", mapShowsDangerAndDoubt},
 		{"a click on the line opens its subregion", lineOpensItsSubregion},
 		{"a district's staff see and ask about their own", staffOpenOnTheirDistrict},
 		{"an alarm's trend is of the place that is rising", trendIsOfTheRisingPlace},
@@ -67,59 +74,15 @@ func (p page) drawn(stroke string) {
 	p.require(fmt.Sprintf("document.querySelector('#atlas .stroke.%s').getAttribute('d').includes('L')", stroke))
 }
 
-func readingsAreTwoClicksAway(p page, _ running) {
-	p.inSight("#atlas")
+func mapShowsDangerAndDoubt(p page, _ running) {
 	for _, stroke := range []string{"crest", "suspect", "gaps-explained", "high"} {
 		p.drawn(stroke)
 	}
 	p.see("#atlas-notes", "made-up coast")
 	p.see(".tile[data-key=North]", "▲ 1 danger")
-	p.press(".pin.danger")
-	p.see("#picked", "Danger (", "Toe drain km 41.5", "protects Eastwick")
-	p.press("#picked [data-kind=danger] [data-key=readings]")
-	p.see("#verdict", "above 80 kPa in subregion 1")
-	p.inSight("#verdict")
-
-	p.visit("?")
 	p.press(".tile[data-key=North]")
 	p.see("#trust", "of 6 subregions")
-	p.press("#alarms [data-kind=danger] [data-key=readings]")
-	p.see("#verdict", "above 80 kPa in subregion 1")
 	p.require(`document.querySelector('.cell[data-subregion="1"]').ariaLabel.includes('danger alarm (')`)
-}
-
-func keyboardReachesTheReadings(p page, _ running) {
-	p.see("#atlas .pin.danger", "▲")
-	scale := p.text("#atlas .leaflet-control-scale") + p.eval("document.querySelector('.leaflet-control-scale-line').style.width")
-	p.eval("document.querySelector('#atlas').focus()")
-	p.do(chromedp.KeyEvent("-"))
-	eventually(p.T, "another scale", func() bool {
-		return scale != p.text("#atlas .leaflet-control-scale")+p.eval("document.querySelector('.leaflet-control-scale-line').style.width")
-	})
-	for tabs := 0; p.eval("document.activeElement.matches('.pin.danger')") != "true"; tabs++ {
-		if p.do(chromedp.KeyEvent(kb.Tab)); tabs > 4 {
-			p.Fatal("the danger's pin is too many tabs from the map")
-		}
-	}
-	p.do(chromedp.KeyEvent(kb.Enter))
-	p.focusIsOn("#picked [data-key=readings]")
-	p.do(chromedp.KeyEvent(kb.Escape))
-	p.focusIsOn(".pin.danger")
-	p.do(chromedp.KeyEvent(kb.Enter), chromedp.KeyEvent(kb.Enter))
-	p.see("#verdict", "above 80 kPa in subregion 1")
-}
-
-func phoneHasTheMapFirst(p page, _ running) {
-	p.do(chromedp.EmulateViewport(390, 700))
-	p.see("#atlas .pin.danger", "▲")
-	for _, part := range []string{"#atlas", ".pin.danger", "#danger"} {
-		p.inSight(part)
-	}
-	p.require("document.documentElement.scrollWidth <= 390")
-	p.press(".pin.danger")
-	p.inSight("#picked [data-key=readings]")
-	p.press("#picked [data-key=readings]")
-	p.see("#verdict", "above 80 kPa in subregion 1")
 }
 
 func lineOpensItsSubregion(p page, _ running) {

@@ -1,12 +1,12 @@
 package main
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -82,18 +82,11 @@ func TestConsoleShowsANationByDistrict(t *testing.T) {
 
 // certificates waits for the control processes, and returns theirs.
 func (r running) certificates() (all []*x509.Certificate) {
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM([]byte(r.info().CA))
-	for _, address := range r.info().Control {
-		eventually(r.T, address, func() bool {
-			conn, err := tls.Dial("tcp", strings.TrimPrefix(address, "https://"), &tls.Config{RootCAs: roots})
-			if err != nil {
-				return false
-			}
-			all = append(all, conn.ConnectionState().PeerCertificates[0])
-			return conn.Close() == nil
-		})
-	}
+	eventually(r.T, "the control processes", func() bool {
+		var alive []string
+		alive, all = answering(r.info())
+		return !slices.ContainsFunc(r.info().Control, func(address string) bool { return !slices.Contains(alive, address) })
+	})
 	return all
 }
 
