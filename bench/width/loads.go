@@ -77,6 +77,22 @@ func (seen *answers) queries(at []*client.Client, users int, draw func() api.Que
 	})
 }
 
+// besideDistricts runs a load while each shard is asked 300 times a second about itself.
+func besideDistricts(n *network, load func(context.Context) string) func(context.Context) string {
+	var owners []*client.Client
+	for first := 0; first < n.subregions; first += n.config.ShardSize {
+		owners = append(owners, n.owner(first))
+	}
+	districts := paced(owners, 60*len(owners), 200*time.Millisecond, func(ctx context.Context, c *client.Client) error {
+		return askDistrict(ctx, c, slices.Index(owners, c)*n.config.ShardSize, n.config.ShardSize)
+	})
+	return func(ctx context.Context) string {
+		beside := make(chan string)
+		go func() { beside <- districts(ctx) }()
+		return load(ctx) + "; the districts:" + <-beside
+	}
+}
+
 // streams times the waits between labels.
 func streams(at []*client.Client, users int, draw func() api.Query) func(context.Context) string {
 	return crowd(at, users, "labels", func(ctx context.Context, c *client.Client, w *waits) {

@@ -29,7 +29,9 @@ var (
 	settle           = flag.Duration("settle", 25*time.Second, "how long to leave the network first")
 	local            = flag.Bool("local", false, "time one shard's lists and actions instead, while far shards are stopped. It changes the rules")
 	national         = flag.Bool("national", false, "keep the national center's load on instead, and print its waits and what the middle shard uses")
-	nationalConsoles = flag.Int("consoles", 20, "how many -national has. With every four go one wide stream, and 20 queries a second of a district")
+	nationalConsoles = flag.Int("consoles", 20, "how many -national has. With every four goes one wide stream")
+	districtRate     = flag.Int("district", 100, "how many queries a second -national also asks of the middle shard, in fives")
+	deskAddress      = flag.String("desk", "", "receive the webhook at this address instead, and require each shard to answer and page with no gateway. It changes the rules")
 	hot              = flag.Bool("hot", false, "ask one shard as fast as it answers instead, by each way that there is")
 	spells           = flag.Int("spells", 3, "how often -national and -hot measure")
 	only             = flag.String("only", "", "a pattern for the names of the loads to run")
@@ -47,6 +49,12 @@ type network struct {
 func main() {
 	flag.Parse()
 	ctx := context.Background()
+	if *deskAddress != "" {
+		if err := measureAlone(ctx, *deskAddress); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	n, err := backoff.Retry(ctx, func() (*network, error) { return open(ctx) }, backoff.WithBackOff(backoff.NewConstantBackOff(time.Second)))
 	if err != nil {
 		log.Fatal(err)
@@ -78,6 +86,7 @@ func main() {
 		{"varied, at one process", seen.queries(one, *clients, varied)},
 		{"identical, spread", seen.queries(n.controls, *clients, identical)},
 		{"varied, spread", seen.queries(n.controls, *clients, varied)},
+		{"a minute, beside districts", besideDistricts(n, seen.queries(one, 1, lastMinute))},
 		{"a stream at each process", streams(n.controls, len(n.controls), identical)},
 		{"20 varied streams at one", streams(one, 20, varied)},
 		{"20 consoles at one process", consoles(one, 20)},
@@ -160,4 +169,8 @@ func (n *network) owner(subregion int) *client.Client {
 
 func identical() api.Query {
 	return api.Query{Kind: "pressure", Above: new(80.0), Last: 10 * time.Minute}
+}
+
+func lastMinute() api.Query {
+	return api.Query{Kind: "pressure", Above: new(80.0), Last: time.Minute}
 }

@@ -46,7 +46,7 @@ func measureNational(ctx context.Context, n *network) {
 			"streams": streams([]*client.Client{own}, (*nationalConsoles+3)/4, func() api.Query {
 				return api.Query{Kind: "pressure", Above: new(80 + rand.Float64()), Last: time.Minute}
 			}),
-			"district": paced([]*client.Client{own}, *nationalConsoles, 200*time.Millisecond, func(ctx context.Context, c *client.Client) error {
+			"district": paced([]*client.Client{own}, *districtRate/5, 200*time.Millisecond, func(ctx context.Context, c *client.Client) error {
 				return askDistrict(ctx, c, middle*n.config.ShardSize, n.config.ShardSize)
 			}),
 		}
@@ -60,7 +60,7 @@ func measureNational(ctx context.Context, n *network) {
 		running.Go(func() {
 			time.Sleep(*length / 10) // so that the streams are open at both ends
 			before, began := usageOf(replicas), time.Now()
-			time.Sleep(*length / 2)
+			time.Sleep(*length * 3 / 4)
 			after := usageOf(replicas)
 			seconds := time.Since(began).Seconds()
 			fmt.Printf("%d %s middle shard: %.3f cores, %.0f MB, %.0f KB/s, %d connections\n",
@@ -71,6 +71,7 @@ func measureNational(ctx context.Context, n *network) {
 		}
 		running.Wait()
 		cancel()
+		fmt.Printf("%d ended\n", spell)
 	}
 }
 
