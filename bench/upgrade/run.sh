@@ -1,14 +1,17 @@
 #!/bin/bash
 # Upgrades 20 machines on loopback three times under load. Prints each upgrade's longest time without an answer for
 # every subregion, and then checks every answer. Usage: run.sh [ARGUMENTS OF levee init]. It needs curl and jq.
+# If OLD names the program of an earlier release, that makes the network and the load, and there is one upgrade.
 set -eu
 work=$(mktemp -d) pids=()
 levee=$work/levee dir=$work/authority
 trap 'kill "${pids[@]}" 2>/dev/null; wait; rm -rf "$work"' EXIT
-for n in 0 1 2; do
+releases=(1 2 0)
+[ -z "${OLD:-}" ] || releases=(1)
+for n in "${releases[@]}"; do
   go build -ldflags "-X example.com/levee/internal/platform/release.Name=9.$n.0" -o "$work/release-$n" ./cmd/levee
 done
-ln -f "$work/release-0" "$levee"
+cp "${OLD:-$work/release-0}" "$levee"
 for n in $(seq 20); do
   case $n in 1 | 2) roles=control ;; 3) roles=radio,sensors ;; *) roles=storage ;; esac
   echo "m$n 127.0.2.$n:7070 $roles"
@@ -25,14 +28,14 @@ sleep 50
 from=$(date -u +%FT%TZ)
 "$levee" load --dir "$dir" --for 1h --rate "${RATE:-100}" >/dev/null 2>&1 &
 load=$! && pids+=($!)
-for url in $(jq -r '.control[]' "$dir/cluster.json"); do
+for url in $(jq -r '.control[:2][]' "$dir/cluster.json"); do
   while sleep 0.1; do
     label=$(get "$url/v1/readings?kind=pressure&above=80&last=1m" -o /dev/null -w '%header{levee-label}')
     case $label in complete | gaps-explained) date +%s.%N >>"$work/answered" ;; esac
   done &
   pids+=($!)
 done
-for n in 1 2 0; do
+for n in "${releases[@]}"; do
   : >"$work/answered" && sleep 10
   ln -f "$work/release-$n" "$levee"
   began=$SECONDS
