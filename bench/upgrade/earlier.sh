@@ -27,9 +27,8 @@ labelled() { on "$@" || [ $? -ge 3 ]; }
 # ask FOLDER saves the network's answers about the window.
 # shellcheck disable=SC2046
 ask() {
-	for kind in pressure moisture; do labelled query $kind $(<"$saved/window") --gaps all --json >"$1/$kind.json"; done
-	labelled alarms --json >"$1/alarms.json"
-	labelled actions --json >"$1/actions.json"
+	for kind in pressure moisture; do labelled query $kind $(<"$saved/window") --gaps all --json >"$1/$kind.json" || return; done
+	for list in alarms actions; do labelled $list --json >"$1/$list.json" || return; done
 }
 
 make() {
@@ -69,16 +68,22 @@ same() {
 }
 
 compare() {
-	for _ in $(seq 60); do # a restored network has to read its storage first
-		ask "$work" && [ "$(jq -r '.["label"]' "$work"/{pressure,moisture}.json | grep -c unavailable)" = 0 ] && break
+	local gaps='.gaps[] | [.sensor, .subregion, .from, .to, .cause]'
+	for _ in $(seq 60); do # a restored network has to read its storage first, and an old one restarts for its gateways
+		ask "$work" 2>/dev/null && [ "$(jq -r '.["label"]' "$work"/{pressure,moisture}.json | grep -c unavailable)" = 0 ] && break
 		sleep 2
 	done
 	for kind in pressure moisture; do
 		same "$kind rows" $kind.json '.readings[] | [.sensor, .subregion, .time, .value]'
-		same "$kind gaps" $kind.json '.gaps[] | [.sensor, .subregion, .from, .to, .cause]'
-		same "$kind parts" $kind.json '.subregions[] | [.subregion, .["label"], .expected, .delivered]'
+		if [ -e "$saved/backup" ]; then
+			same "$kind gaps" $kind.json "$gaps"
+			same "$kind parts" $kind.json '.subregions[] | [.subregion, .["label"], .delivered, .expected]'
+		else # the first release excused more of a dead sensor's slots
+			same "$kind gaps" $kind.json "$gaps" more
+			same "$kind parts" $kind.json '.subregions[] | [.subregion, .["label"], .delivered]'
+		fi
 	done
-	same alarms alarms.json '.alarms[] | [.id, .kind, .opened, [.acknowledgements[]?.comment]]' more
+	same alarms alarms.json '.alarms[] | [.id, .kind, .opened, ([.acknowledged, .acknowledgements[]? | .comment | values] | unique)]' more
 	same actions actions.json '.actions[] | [.at, .by, .subject, .comment]' more
 	[ ! -e "$saved/token" ] || LEVEE_TOKEN=$(<"$saved/token") "$levee" sensors --server "$(jq -r '.control[0]' "$dir/cluster.json")" >/dev/null
 	down
