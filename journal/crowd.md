@@ -43,3 +43,21 @@ I expected viewers to pay for it. They gained too, since the process no longer s
 - **Keeping a stream at home only after a refusal or a lack of labels.** The other shard still held 97 to 184 streams: they had left while waiting for their first answer.
 - **A query's whole wait as the signal,** on paper. One slow storage machine would then hold viewers back for nothing.
 - **Holding the rounds of standing streams back,** also on paper. A stream without labels reconnects, and its first answer costs as much as hundreds of rounds.
+
+## Gathering the crowd's probes
+
+[At a million sensors](surge-again.md) the staff's p99 in the crowd was still 1 s. Control had cores to spare, but the crowd's probes made the storage machines' queues four times as long.
+
+Wide queries already wait for a sweep every 80 ms, so that one probe of each node serves them all. Now a crowd's do too, and the staff's narrow queries pass them. That refuses nobody.
+It begins once most of the staff's queries wait 10 ms longer for storage than two round trips, in three samples of five. So this is the signal that lost above, but to gather costs a viewer 40 ms, where to hold back cost it the query.
+It is tried again after 30 s. Otherwise thirteen viewers who ask in a closed loop would stay a crowd for ever, at 80 ms a query.
+
+`calm` with 60 subregions had its storage on one core, its control on a second and the load on a third. The staff asked 100 queries a second, and the viewers 1,000 for 30 s. Each row is two runs, in turn.
+**Others used the same cores,** so the waits are rough, and the cores of storage say most.
+
+| | Storage, cores | Control, cores | Staff: typical, ms | Their p99, ms | Viewers' failures, of 30,000 |
+|---|--:|--:|--:|--:|--:|
+| Before | 0.26; 0.21 | 0.41; 0.49 | 121; 762 | 5,400; 4,800 | 4,660; 1,349 |
+| Gathered | 0.16; 0.14 | 0.38; 0.32 | 152; 12 | 1,100; 111 | 2,248; 0 |
+
+In a third run a storage node and a replica were killed during the crowd, and two more processes paused. No promise broke in 54,000 answers, no staff query failed, and their p99 was 174 ms.

@@ -44,3 +44,27 @@ With nine flooded shards of 200 giving only news, half a second of a feed takes 
 A stream whose first answer has 2.1 million rows, or 190 MB, began through a gateway in 1.8 and 2.8 s with the Go client, on a starved machine, and did not break.
 
 **The price.** A healthy shard that is slower than 1.2 s is now `unavailable` in the nation's stream, where the whole stream had no label. With [125 shards on too few cores](wide-reads.md#125-small-shards), most labels had such parts.
+
+## Seventeen breaks while links were out
+
+[The second run at full size](surge-again.md) had 17 breaks in the center's five streams, and one had no label for 43 s. I had blamed a leak. The gateways' counters and profiles of that run were still at hand, and show more.
+They do not say what began each break, so I also read every path by which a stream is left.
+
+| Cause | How I knew | Now |
+|---|---|---|
+| A first answer with 80,000 gaps takes tens of megabytes, which were charged to its reader. The rounds shared the gateway's 160 MB with queries that may take 120 | From the flood's height until the links were back, gateways began 20 streams and **refused 26 with 429**. Each refusal sent the client on to the next gateway. One stream ended up at a control process | A vital feed's rounds are not charged, and nor is one first answer at a time |
+| While one shard is late, a label leaves 1.2 s after its query, and the client believes none that is 1.5 s late. That left 300 ms to join, compare, write and read | Labels' age was 1.55 s at p99, just where the client cuts them off. One gateway's comparisons alone took up to 110 ms a round as the links returned | A feed that overruns by more than 100 ms waits that much less for its shards, down to 0.8 s |
+| The client's patience grew with the time that its first answer had taken. But these streams began before the flood, and their first answers were empty | From the code. So a stream of two million rows left after 1.25 s of silence, or at once for a degraded label, and gave the next gateway 2 s to begin. Six tries were given up | It goes by the answer's present size too |
+| A change was read by the standard decoder, and a label waits behind it. A shard that misses a round takes all its gaps away, and the next brings them back | 3% of the gateways' CPU, for the relays alone | The answers' own reader: 590 MB/s for 46, in `BenchmarkReadChange` |
+| A relay's first answer has every row of the parts that have no link. The feed looked each up again for every round under way | Two fifths of the feeds' CPU were in adding news | Old rows are passed over first: 50 ms for 125, with 190,000 rows, in `BenchmarkARelayBeginsAgain` |
+| **The load itself** recorded all five streams through one queue of 1,024 events. While it encoded one's first answer, the other four were not read | From the code, and not measured. Part of the 14.5 s may have been this | Each has its own recording |
+
+The load's report now says why each stream left its server, and why each further try failed. A server counts its lost labels by cause.
+None of this has run with two million rows. The tests hold each cause by itself, with a full gateway, a slow feed, and a stream that grows.
+
+**The price.** A flooded nation's stream leaves a gateway that has really hung after about 4.5 s, and not 1.25. And a shard that takes 0.8 to 1.2 s is `unavailable` in a label that a slow gateway would otherwise not have delivered at all.
+
+### What I did not build
+
+**Fresh readings during a first answer.** They still wait for it, about 3 s for two million rows, though not for what the reader missed in its break. The answer is one event, which nothing can interrupt, and 0.6.0's readers expect it first.
+The client could read its old connection meanwhile, as a relay does. But that helps only if the old server still sends, and then it is better to stay. It could also bridge the move with a second stream of a short window, at the cost of 25 more relays just when a gateway has failed. That would save about half of the wait.

@@ -79,3 +79,31 @@ The middle shard had 165 to 170 MB, against 159 at 8 shards in the earlier run. 
 ## Growth still restarts every shard
 
 A control process takes the plan's size from 78 places in 49 files, and reopens to get a new one. Its replicas take turns, so no shard is out. For a far shard to stay up, its node would have to vote on revisions, and vouch for "all subregions", under a plan that it does not run. I did not try that.
+
+## Asking twice when shards are slow
+
+[In the second run at full size](surge-again.md) a national read took 660 ms typically and 5 s at p99, and followed one flooded shard whose lock was held over 80% of the time. I took that for counting, and meant to share the counts among gateways. That process's profile and every process's counters say otherwise.
+
+| In 15 s while the links were out | |
+|---|--:|
+| Its lock was held | 12.9 s |
+| … for entering batches | 8.1 s |
+| … of which it waited for readers of the ledger | 4.3 s |
+| Its CPU | 26.5 s |
+| … collecting garbage, with the leak | 6.5 s |
+| … for other servers' questions | 5.4 s |
+| … counting, for overviews and `latest` together | 1.3 s |
+
+Counting was a twentieth of its work, and thresholds within a band already share their rows. To share the rest needs one window and one watermark at all gateways, so I left it again.
+Nor did answers wait for a slowed replica. The two that were slowed got no question at all while they were looked at.
+
+But two things doubled the work just when the shards were slowest:
+
+| Found | How | Changed |
+|---|---|---|
+| A question that is 425 ms old goes to the twin too. When both are overloaded that is every question | As the links returned, each replica of four flooded shards had about as many questions as the two of a dry one had together | A wide request does not ask a twin that has just failed to win a race, until 0.8 s before its patience ends. A stream's round still does |
+| A reply from a replica that is behind, with no second opinion, marks the answer as degraded. The Go client then asks each other gateway, and each asks every shard | The gateways served 991 overviews and `latest` in those 15 s, against 521 at other times, and refused none. The marks are my inference, since they are not counted | The mark needs a reason to think that another gateway would do better. A twin whose pulses are prompt gives none, and nor does one that every process beside its shard has lost too |
+
+In virtual time, with two replicas that take 1 to 1.5 s, 1,800 requests were 3,581 questions, and are now 2,046. If one of them then sticks, every request still gets the other's reply.
+
+**The median stays.** In the flood alone a shard's typical reply took about 100 ms, and the nation's 360. It waits for the slowest storage machine of all, and to stop waiting would weaken its label.
