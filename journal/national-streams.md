@@ -62,6 +62,9 @@ They do not say what began each break, so I also read every path by which a stre
 The load's report now says why each stream left its server, and why each further try failed. A server counts its lost labels by cause.
 None of this has run with two million rows. The tests hold each cause by itself, with a full gateway, a slow feed, and a stream that grows.
 
+On real processes I ran the center's load over five shards of eight subregions, half of them flooded, with a replica killed, eight links cut, one shard at a tenth of its CPU and a gateway paused.
+That is too small to show these causes, and shows only that nothing got worse. In one run of each build, side by side, no promise broke, and time to surface was 2.0 s at p99 in both. Streams broke three times before and twice after, both times for a server that had stopped sending.
+
 **The price.** A flooded nation's stream leaves a gateway that has really hung after about 4.5 s, and not 1.25. And a shard that takes 0.8 to 1.2 s is `unavailable` in a label that a slow gateway would otherwise not have delivered at all.
 
 ### What I did not build

@@ -348,3 +348,19 @@ func TestAGatewayFindsAKeptAnswerWithoutAShardAskingEveryOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayLearnsFromTheShardsBesideThatADeadReplicaIsLostToAll(t *testing.T) {
+	t.Parallel()
+	w := newNation(t, 5)
+	for _, s := range w.servers {
+		s.watchShardsNearby()
+	}
+	g := &w.gateways[0]
+	if g.twinsAreLostToAll(0) {
+		t.Error("it finds so while all are up")
+	}
+	w.kill(w.plan.ReplicasOf(0)[1])
+	w.eventually("every witness has lost the replica", func() bool { return g.twinsAreLostToAll(0) })
+	w.kill(w.plan.ReplicasOf(1)[1])
+	w.eventually("a silent witness may be with it, behind a cut", func() bool { return !g.twinsAreLostToAll(0) })
+}
