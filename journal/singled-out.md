@@ -60,6 +60,22 @@ The one that still never asks is seed 307, where only five of the drowned had la
 
 With no flood, the stricter study gives what the old one did. With seeds 601 to 605, the slowest of ten runs took 93 s behind a dead node, and 106 s behind a lost tower.
 
+## After a change to the radio
+
+Relays then began to pass some reports in an outage, which gave every seed other draws. Seed 201 now had empty rolls until 55 s, asked after 130 s, and failed its test. Playing the rest again showed two faults of mine.
+
+- **The wait was too long.** It counts from the first sound roll, so three take 60 s, and not 75. Seed 201 asks after 116 s.
+- **A false ask blunted the row.** It asked again only for a larger number. In four runs a group of the living had been singled out and named again, and the drowning that followed never asked. The row now opens anew once enough sensors are singled out that it has not told of.
+
+| With both, on that radio | Asked within 120 s | Never asked in the outage | Slowest | Asks in the twins: without the row; with it |
+|---|--:|--:|--:|--:|
+| Seeds 501 to 513: 26 | **25** | **1** | 110 s | The row never opened |
+| The 17 worst draws | **7** | **1** | 221 s | |
+| The twins of all 69 pairs | | | | 513; **518** |
+
+The one of the 26 is seed 508. Nine of its 12 drowned were absent, which is under a twentieth, and a false alarm a moment before had raised the steps of the first row as high.
+The shorter wait costs those five false asks, all in the worst draws. With 75 s there were none in sum. I took the 15 s, since a late ask about a breach costs more than 1% more asks where the radio has failed.
+
 ## Also found
 
 In two of five runs behind a lost tower, the alarm said "stopped reporting" 220 s later once the study's desk acknowledged. It does so without the second row too. I did not trace that.

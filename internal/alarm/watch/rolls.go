@@ -31,6 +31,8 @@ type rollCall struct {
 	looked roster.Time
 	// faint is the date of the last look at which there was no word of most of the sensors.
 	faint roster.Time
+	// told are those that an alarm has singled out, and that no roll has named since. It is nil until the process has singled out any.
+	told []api.Sensor
 }
 
 // rollSlack is how long a roll may take to the next node.

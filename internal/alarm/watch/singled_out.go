@@ -22,6 +22,11 @@ func (w *Watcher) watchSingledOut(sub *watched.Subregion, silent, absent []api.S
 		}
 		return nil
 	}
+	call := &w.states.of(sub).rollCall
+	// Only a roll that names one takes it off the list: while none come, nobody is absent.
+	call.told = slices.DeleteFunc(call.told, func(s api.Sensor) bool {
+		return w.clock.Date().Sub(w.host.Rolls().Answered(roster.SensorID(s.Sensor))) < w.betweenAnswers()
+	})
 	singled, fewest := w.singledOut(sub, silent, absent, path), alarm.FewestSingledOut(w.density(), sub.Index)
 	if len(singled) < fewest || !w.lostInCrowd(sub, len(singled)) {
 		return nil
@@ -29,10 +34,27 @@ func (w *Watcher) watchSingledOut(sub *watched.Subregion, silent, absent []api.S
 	f := alarm.SingledOutFinding(sub.Index, len(singled))
 	f.KM = alarm.LastHeardAt(singled)
 	w.locate(&f, sub, singled)
-	if open := sub.Alarms.Standing(api.Silence, alarm.SingledOut); open == nil || f.Size >= open.LastRaise(alarm.SingledOut).Size+fewest {
-		w.office.Raise(sub, f)
-	}
+	w.tellSingledOut(sub, f, singled, fewest)
 	return &f
+}
+
+// tellSingledOut opens the row, and opens it anew once enough are singled out that it has not told of. It goes by
+// who they are, since a group that was only cut off for a while must not hide a drowning of its own size.
+func (w *Watcher) tellSingledOut(sub *watched.Subregion, f alarm.Finding, singled []api.Sensor, fewest int) {
+	call, open := &w.states.of(sub).rollCall, sub.Alarms.Standing(api.Silence, alarm.SingledOut)
+	if open != nil {
+		last := open.LastRaise(alarm.SingledOut)
+		// A replica has just told of the same ones, or an earlier start has of as many.
+		if w.clock.Date().Sub(last.At).Abs() < rollSlack || call.told == nil && f.Size < last.Size+fewest {
+			call.told = slices.Clone(singled)
+		}
+		if len(singled)-len(among(singled, call.told)) < fewest {
+			return
+		}
+		w.office.End(sub, api.Silence, alarm.SingledOut)
+	}
+	call.told = slices.Clone(singled)
+	w.office.Raise(sub, f)
 }
 
 // lostInCrowd reports whether a silence that has not ended has counted half of its subregion, and far more than so many sensors.
@@ -62,7 +84,8 @@ func (w *Watcher) singledOut(sub *watched.Subregion, silent, absent []api.Sensor
 	if 2*unnamed > w.density().In(sub.Index) || call.faint > date {
 		call.faint = date
 	}
-	if date.Sub(call.faint) < w.threeRolls() {
+	// This counts from the first sound roll, so two more make three.
+	if date.Sub(call.faint) < 2*w.betweenAnswers() {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(absent), carried)

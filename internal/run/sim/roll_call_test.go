@@ -102,6 +102,19 @@ faults: [{what: strand, who: subregion 3, at: 40s, for: 4m},
 	}
 }
 
+func TestAGroupThatRollsLackedForAWhileHidesNoDrowningOfItsSize(t *testing.T) {
+	t.Parallel()
+	const drowns = 12 * time.Minute
+	w := watch(t, fmt.Sprintf(`layout: {subregions: 7, sensors: 80, length: 200}
+mobility: {min_speed: 0, max_speed: 0}
+faults: [{what: strand, who: subregion 3, at: 40s, for: 4m}, {what: cut, who: storage 1-5, from: backhaul, at: 4m},
+  {what: strand, who: subregion 3, share: 0.35, at: 7m, for: 3m}, {what: kill, who: subregion 3, share: 0.2, at: %v}]`, drowns))
+	before := alarmIn(3, w.alarmsAt(drowns, api.Silence))
+	if after := alarmIn(3, w.alarmsAt(drowns+120*time.Second, api.Silence)); after.Raised <= before.Raised {
+		t.Errorf("the drowning asks nobody: %+v", after)
+	}
+}
+
 func TestANewBoilAlarmsInAnOutage(t *testing.T) {
 	t.Parallel()
 	const begins = 4 * time.Minute
