@@ -70,7 +70,7 @@ Relays then began to pass some reports in an outage, which gave every seed other
 | With both, on that radio | Asked within 120 s | Never asked in the outage | Slowest | Asks in the twins: without the row; with it |
 |---|--:|--:|--:|--:|
 | Seeds 501 to 513: 26 | **25** | **1** | 110 s | The row never opened |
-| The 17 worst draws | **7** | **1** | 221 s | |
+| The 17 worst draws | **8** | **1** | 221 s | |
 | The twins of all 69 pairs | | | | 513; **518** |
 
 The one of the 26 is seed 508. Nine of its 12 drowned were absent, which is under a twentieth, and a false alarm a moment before had raised the steps of the first row as high.
