@@ -56,3 +56,18 @@ though each new revision makes a node try again. The test waited for one node's 
 The test now frees three disks just before the command. So changed, the old code failed one run of two, and the new code passed five.
 
 **Not read:** the deleted tests of excerpts, exports, the console, the checker and going back to 0.5.0, which the second reading covers.
+
+## The last changes
+
+The same model read each change to an existing test, checker rule and promise since `298ba622`. No test was deleted without a successor, and no seed, limit or workload of one was eased.
+
+| Change | Verdict |
+|---|---|
+| Three known issues became tests: a long stall of storage, the living beside a detour, and one seed of a drowning | Stricter, with the same scenarios and seeds |
+| The simulator prices a repeated carried digest at 0.5 µs, not 10 | **Looser,** and an estimate. That alone shortens the simulated stall, so the first of those tests rests on it in part |
+| A poor site is not blamed in a shard that no poor process reaches | **Looser,** and narrow. Those parts still count in the guard, and such alarms are counted and printed |
+| A standby lists no witnessed gap in a time that it has not read (P3) | Weaker in its letter. That part is `unavailable` |
+| A zone's checker does not add up a stream's far parts | As strict. Their own zone does, and every entry is still checked as it comes |
+| The recorder owes no alarm that was listed only between a backup and its restore | The old rule was wrong by its 2 s margin |
+| The console's walks, the import's CSV, and the rigs of the router, the detector and the webhook | The same assertions |
+| `TestADetourDrownsNobody/too_heavy` | Unchanged, and still quiet on only 8 of 16 seeds |

@@ -203,7 +203,7 @@ func TestADetourThatFailsCallsNobodyDrownedAndHidesNoFlood(t *testing.T) {
 	}
 }
 
-// One seed in about a hundred failed, this among them, while relays that carried trains refused every ordinary reading.
+// This seed once failed, as did about one in a hundred. None of 540 does now, but the cause was never traced.
 func TestTheLivingBesideADetourThatFailsAreNotSaidToHaveStopped(t *testing.T) {
 	t.Parallel()
 	sc := detourScenario(t, 400, "{what: power-loss, who: storage 0, at: 1m, for: 7m}")
