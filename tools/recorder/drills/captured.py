@@ -120,6 +120,17 @@ def relays(r: Run) -> None:
     r.finish()
 
 
+@drill(attacked_by(["alter-digests", "spoil-aggregates", "spoof-reports", "spoof-receipts", "masking", "frame"], 1, "sensors: 100").replace("0.35", "0.95"))
+def stalls_among_relays(r: Run) -> None:
+    """In a deep flood, storage wakes from pauses to heaps of resends, of which captured relays have spoiled some."""
+    r.at(70)
+    for who, seconds in (("storage 0-5", 4), ("storage 1", 20), ("storage 0-5", 30), ("storage 3", 4)):
+        strike(r, who, "pause", seconds)
+        r.whole()
+        r.sleep(25)
+    r.finish(45)
+
+
 @drill(scenario(subregions=6, sensors=80, flood="1-4", protocol="{seal_after: 1m}", deployment="{backhaul: cellular}"))
 def revocations(r: Run) -> None:
     """Sensors that go on reporting are revoked while a replica and a node are out. The replica that took the order then loses its disk."""

@@ -4,7 +4,7 @@ import socket
 import urllib.parse
 
 from common import Json, now
-from drills.kit import drill, open_alarms, scenario, strike
+from drills.kit import acknowledge, drill, open_alarms, scenario, strike
 from recording.run import Run
 
 
@@ -187,4 +187,31 @@ def nuisances(r: Run) -> None:
         r.sleep(33)
     for stranger in strangers:
         stranger.close()
+    r.finish()
+
+
+@drill("extends: calm\nlayout: {subregions: 7, sensors: 80, length: 200}\nmobility: {min_speed: 0, max_speed: 0}\n")
+def drowned_unheard(r: Run) -> None:
+    """A whole subregion is unheard behind a lost tower, and that is acknowledged. A replica restarts, and a third of the sensors drown."""
+    r.acking = False
+
+    def asking(replica: int) -> list[Json]:
+        return [a for a in open_alarms(r, "silence", 3, replica) if not a["acknowledged"]]
+
+    r.at(40)
+    r.fault("strand subregion 3")
+    r.at(240)
+    r.fault("cut storage 1-5 --from backhaul")
+    r.at(280)
+    r.fault("heal subregion 3")
+    r.at(330)
+    strike(r, "control 1", "kill", 5)
+    r.at(400)
+    for a in asking(0):
+        acknowledge(r, a, 0)
+    r.at(420)
+    r.expect("drill", "the silence stands acknowledged", open_alarms(r, "silence", 3) and not any(map(asking, r.ports)))
+    r.fault("kill subregion 3 --share 0.33")
+    r.expect("P703", "a drowning asks where all are unheard already", r.until(lambda: all(map(asking, r.ports)), 120))
+    r.fault("heal storage 1-5")
     r.finish()

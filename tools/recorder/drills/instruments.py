@@ -3,10 +3,10 @@
 import os
 import shutil
 
-from common import GATEWAY, now
-from drills.kit import drill, four_shards, restore, scenario, strike, takers
+from common import GATEWAY, Json, millis, now
+from drills.kit import acknowledge, drill, four_shards, open_alarms, restore, salvage, scenario, strike, takers
 from drills.standbys import FIRST_STANDBY, lose
-from recording.gauges import Gauges
+from recording.gauges import LIMIT, Gauges
 from recording.run import Run
 
 PACKING = "{seal_after: 1m}"  # Posts are packed and deleted every minute.
@@ -30,6 +30,16 @@ def end(r: Run, gauges: Gauges, *spiked: int) -> None:
 
 def wipe_every_control(r: Run) -> None:
     r.fault(*[f"{what} control {n}" for what in ("wipe", "restart") for n in r.ports])
+
+
+def pin_machines(r: Run) -> str:
+    """Makes a master key, gives every machine its pin, and returns the key's folder."""
+    master = os.path.join(r.folder, "master")
+    r.levee("master-key " + master, may_refuse=True)
+    for name in r.hosts:
+        shutil.copy(os.path.join(master, name + ".pin"), os.path.join(r.disk(name), "pin"))
+    r.levee("master-key " + master)
+    return master
 
 
 def replace_root(r: Run, flags: str, status: int, *restarted: str) -> None:
@@ -127,6 +137,68 @@ def gauges_get_a_new_root(r: Run) -> None:
     end(r, gauges, 4)
 
 
+@drill(scenario(subregions=6, sensors=60, flood="1-4", protocol=PACKING))
+def gauges_imported(r: Run) -> None:
+    """Loggers go on after a backup, and one storage disk outlives the network. It is imported, and then every control disk is lost."""
+    gauges = begin(r, 0.5)
+    r.at(70)
+    r.say("backup")
+    r.levee("backup " + os.path.join(r.folder, "backup"))
+    r.at(170)
+    r.operating = False
+    r.sleep(10)  # Every holder then has what was confirmed.
+    confirmed = {x for x in gauges.confirmed if x[0] == "gauge-2" and x[2] is not None}
+    r.down()
+    lost, r.dir = r.dir, os.path.join(r.folder, "restored")
+    r.levee("restore " + os.path.join(r.folder, "backup"))
+    r.say("restored")
+    r.up()
+    r.whole(60)
+
+    def lacking(server: int) -> int:
+        parts = gauges.ask(server, ["gauge-2"], gauges.first - 1, gauges.next["gauge-2"]).get("instruments", [])
+        return len(confirmed - {(p["name"], millis(x["time"]), x["value"]) for p in parts for x in p["readings"]})
+
+    r.expect("drill", "the backup lacks some posts", lacking(0))
+    salvage(r, lost + "/storage/2")
+    r.operating = True
+    for when in ("after the import", "on new control disks"):
+        for server in r.servers():
+            r.expect("P91", "a survivor's posts are back", r.until(lambda: not lacking(server), 30), f"{when}, server {server} lacks {lacking(server)}")
+        wipe_every_control(r)
+        r.whole()
+    strike(r, "storage 1", "kill", 10)  # An alarm, for the webhook.
+    end(r, gauges)
+
+
+@drill(scenario(subregions=6, sensors=60, flood="1-4", protocol=PACKING))
+def gauge_rises(r: Run) -> None:
+    """A river passes one step after another. Each is acknowledged, and the next comes just before a fault."""
+    r.acking = False
+    gauges = begin(r, 0.5)
+
+    def asking(server: int) -> list[Json]:
+        return [a for a in open_alarms(r, "instrument-limit", 2, server) if not a["acknowledged"]]
+
+    def rise(server: int, level: float) -> None:
+        r.sleep(1.1)  # Times are kept to the second.
+        r.expect("P860", "a post is confirmed", gauges.post(server, [dict(n="gauge-2", t=now() // 1000, v=level)]), level)
+
+    faults = [("control 0", "kill"), ("control 1", "wipe"), ("storage 2", "wipe"), ("control 1", "pause"), ("control 0", "wipe")]
+    for turn, (who, what) in enumerate(faults):
+        level, server = LIMIT + (0.1, 0.3, 0.6, 0.9, 1.3)[turn], turn % 2
+        rise(server, level)
+        strike(r, who, what, 8)
+        r.whole()
+        r.expect("P863", "each further step asks", r.until(lambda: all(map(asking, r.servers())), 15), level)
+        for a in asking(1 - server):
+            acknowledge(r, a, 1 - server)
+        rise(server, level + 0.05)
+        r.sleep(8)
+        r.expect("P863", "a rise within an acknowledged step does not ask", not any(map(asking, r.servers())), level)
+    end(r, gauges, 2)
+
+
 @drill(scenario(subregions=5, sensors=40, flood="2-3", protocol="{retention: 3m}"))
 def gauges_outlive_retention(r: Run) -> None:
     """Posts are older than the retention when a storage node loses its disk, and then every replica."""
@@ -141,11 +213,8 @@ def gauges_outlive_retention(r: Run) -> None:
 @drill(four_shards(("2-5", 5), ("9-11", 70)) + f"protocol: {PACKING}\n", machines=True, spare=True)
 def gauges_leave_a_machine_behind(r: Run) -> None:
     """The root is replaced by the runbook while a shard is on its standby, and a storage machine is off. Every control disk is lost in the end."""
-    gauges, master = begin(r, 0.1), os.path.join(r.folder, "master")
-    r.levee("master-key " + master, may_refuse=True)
-    for name in r.hosts:
-        shutil.copy(os.path.join(master, name + ".pin"), os.path.join(r.disk(name), "pin"))
-    r.levee("master-key " + master)
+    gauges = begin(r, 0.1)
+    master = pin_machines(r)
     r.at(60)
     lose(r, 1)
     spike(r, gauges, GATEWAY, 4)

@@ -1,7 +1,10 @@
 """A national center's streams and wide queries, which share their gaps and their probes, while the shards behind them fail."""
 
+import random
+import threading
+
 from common import GATEWAY
-from drills.kit import drill, four_shards, strike
+from drills.kit import drill, four_shards, scenario, strike
 from recording import center
 from recording.run import Run
 
@@ -63,4 +66,30 @@ def shared_probes(r: Run) -> None:
             r.spawn(strike, r, f"control {turn // 16}", ("pause", "kill")[turn // 16], 6)
         strike(r, f"storage {r.rng.randrange(18, 32)}", ("pause", "kill", "cut")[turn % 3], 1.5)
         r.sleep(2)
+    r.finish(20)
+
+
+@drill(scenario(subregions=8, sensors=60, flood="1-6"))
+def gathered_crowd(r: Run) -> None:
+    """Storage is slow under a crowd, whose queries then leave together. None of them, and none on duty, may rest on a probe from before a node's end."""
+    path, over = "/v1/readings?kind=pressure&above=105&last=40s", threading.Event()
+
+    def view(client: int) -> None:
+        """Only the first few viewers' answers are recorded."""
+        while not over.wait(random.uniform(0, 0.1)):
+            entry = r.call(0, path, token=r.viewer)
+            if client < 4 and entry.get("status") == 200:
+                r.put("get", **entry)
+
+    r.at(50)
+    r.fault("slow storage 0-7 --cpu 0.3")
+    for client in range(50):
+        r.spawn(view, client)
+    center.ask_steadily(r, 0, 70, 10, kind="pressure", above=95, last="30s")
+    r.expect("drill", "the crowd is gathered", r.until(lambda: "\nlevee_gathering_crowd 1" in r.call(0, "/metrics").get("body", ""), 30))
+    for _ in range(12):
+        strike(r, f"storage {r.rng.randrange(8)}", "kill", 1.5)
+        r.sleep(2)
+    over.set()
+    r.fault("heal storage 0-7")
     r.finish(20)

@@ -3,8 +3,8 @@
 import json
 import os
 
-from common import GATEWAY, Json, now
-from drills.kit import acknowledge, dangers, drill, four_shards, new_token, posted, takers
+from common import GATEWAY, Json, now, stamp
+from drills.kit import acknowledge, dangers, drill, four_shards, new_token, posted, strike, takers
 from drills.machines import apply
 from drills.upgrade import install, installed
 from recording.run import Run
@@ -171,4 +171,23 @@ def standby_alone(r: Run) -> None:
     r.expect("P77", "lost replicas are replaced beside their standbys", status == 0, r.said)
     r.caused("restart control 0-7", began)
     hand_back(r, given, secret)
+    r.finish(20)
+
+
+@drill(FLOODS)
+def standby_fills(r: Run) -> None:
+    """A shard is lost with more history than its standby reads first. Clients ask about all of it while the rest is read, and a node dies meanwhile."""
+    r.at(680)
+    secret = new_token(r, 0, "ana", role="viewer")
+    r.post("/v1/tokens/ana/revoke")
+    past = {"kind": "pressure", "subregions": "3-5", "from": stamp(r.began - 1), "to": stamp(r.began + 150000)}
+    r.pin(**past)
+    r.sleep(10)
+    lose(r, 1)
+    r.sleep(70)
+    strike(r, "storage 4", "kill", 25)
+    filled = r.until(lambda: r.read(FIRST_STANDBY + 1, "/v1/readings", **past).get("label") in ("complete", "gaps-explained"), 120)
+    r.expect("P580", "a standby reads the rest of the history while it serves", filled)
+    r.fault("restart control 2", "restart control 3")
+    hand_back(r, [], secret)
     r.finish(20)

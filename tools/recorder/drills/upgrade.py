@@ -5,7 +5,7 @@ import pathlib
 import re
 import subprocess
 
-from common import now, stamp
+from common import Json, now, stamp
 from drills.kit import acknowledge, dangers, drill, four_shards, in_force, open_alarms, scenario, stays, strike, wipe_controls
 from recording.run import Run
 
@@ -60,6 +60,13 @@ def upgrade(r: Run) -> None:
     r.finish()
 
 
+def never_told_over(r: Run, before: list[Json]) -> None:
+    """The troubles that stood at the upgrade still stand, so no shard may have posted their end."""
+    standing = {a["id"] for a in before if not a["closed"]}
+    ends = {n["id"] for n in r.receiver.notices if n["alarm"]["id"] in standing and n["event"] == "closed"}
+    r.expect("P530", "a trouble that stands is not posted as closed", standing and not ends, ends)
+
+
 @drill(scenario(subregions=6, flood="1-4", deployment="{shard_size: 3}"), release="LEVEE_OLD_BIN")
 def upgrade_in_trouble(r: Run) -> None:
     """A flood across two shards and a drowning stand at the upgrade, and an outage is over. All have been acknowledged."""
@@ -89,6 +96,7 @@ def upgrade_in_trouble(r: Run) -> None:
         r.post(f"/v1/alarms/{a['id']}/ack", shown={k: a[k] for k in ("raised", "affected")})
         now_listed = [x for x in r.read(0, "/v1/alarms")["alarms"] if x["id"] == a["id"]]
         r.expect("P530", "a request that names no cells answers it", all(x["acknowledged"] or x["raised"] > a["raised"] for x in now_listed), now_listed)
+    never_told_over(r, before)
     r.finish(15)
 
 
@@ -164,4 +172,5 @@ def upgrade_wide(r: Run) -> None:
         acknowledge(r, a, min(r.gateways))
         listed = [x for x in r.read(0, "/v1/alarms")["alarms"] if x["id"] == a["id"]]
         r.expect("P530", "an earlier alarm is acknowledged in all its shards", all(x["acknowledged"] or x["raised"] > a["raised"] for x in listed), listed)
+    never_told_over(r, [a for a in before if a["kind"] == "danger"])
     r.finish()

@@ -10,6 +10,7 @@ from recording.api import Api
 MINUTE = 60000
 PAST = 20000  # Slots that a gauge owes when it is declared. Its logger works through them, oldest first.
 LIMIT = 50  # No ordinary value passes it.
+Reading = tuple[str, int, float | None]  # An instrument, a time, and the value if it measured one.
 
 
 class Gauges:
@@ -19,6 +20,8 @@ class Gauges:
         self.r, self.length = r, length
         self.first = (now() // MINUTE - PAST) * MINUTE
         self.next: dict[str, int] = {}  # Each gauge's first slot that no logger has taken.
+        self.sent: list[Reading] = []
+        self.confirmed: list[Reading] = []
         self.lock = threading.Lock()
 
     def declare(self, subregions: range) -> None:
@@ -35,8 +38,12 @@ class Gauges:
             self.r.spawn(self.reader, random.Random(self.r.seed * 10 + 5 + which))
 
     def post(self, server: int, readings: list[Json]) -> bool:
+        plain = [(x["n"], x["t"] * 1000, x["v"]) for x in readings]
+        self.sent.extend(plain)
         entry = self.r.call(server, "/v1/instruments/post", readings, timeout=6)
         self.r.put("gauge-post", **entry)
+        if entry.get("status") == 200:
+            self.confirmed.extend(plain)
         return entry.get("status") == 200
 
     def take(self, rng: random.Random, name: str) -> list[Json]:
