@@ -101,7 +101,7 @@ def gives_no_orders(r: Run, stolen: str, tokens: list[str], when: str) -> None:
 def former_root(r: Run) -> None:
     """A restored backup rules the network until the root is replaced. It is tried again then, and once every control disk and a node's is an older one."""
     master, backup, stolen = pin_machines(r), os.path.join(r.folder, "backup"), os.path.join(r.folder, "stolen")
-    r.at(45)
+    r.at(110)
     r.levee("backup " + backup)
     r.levee(f"restore {backup} --authority-only --recovery-key {r.dir}/recovery.key", dir=stolen)
     r.levee("settings set retention=60d", dir=stolen)
