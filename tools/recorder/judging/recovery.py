@@ -128,7 +128,7 @@ def records(rec: Record) -> None:
         if not when:
             continue
         before = lambda t: t < when and not rec.forgotten(t, rec.settled)
-        shown = {a["id"] for e, body in rec.lists("/v1/alarms") if before(e["r"] + 2000) for a in body["alarms"]}
+        shown = {a["id"] for e, body in rec.lists("/v1/alarms") if before(e["r"]) and before(e["r"] + 2000) for a in body["alarms"]}
         notes = {e["sent"]["request_id"] for e in rec.of("post") if e["path"] == "/v1/notes" and e.get("status") == 200 and before(e["r"])}
         for e, body in rec.lists("/v1/alarms"):
             if e["s"] > rec.settled:
