@@ -199,7 +199,9 @@ def drowned_unheard(r: Run) -> None:
         return [a for a in open_alarms(r, "silence", 3, replica) if not a["acknowledged"]]
 
     r.at(40)
+    stranded = now()
     r.fault("strand subregion 3")
+    r.caused("cut storage 3 --from radio", stranded)  # Its node then reaches no sensor.
     r.at(240)
     r.fault("cut storage 1-5 --from backhaul")
     r.at(280)
