@@ -90,7 +90,8 @@ def begin(r: Run, old: Api) -> None:
     r.sleep(45)
     recent, alarms = read(old, "/v1/overview?kind=pressure&last=14m"), read(old, "/v1/alarms").get("alarms", [])
     r.expect("P210", "the past joins the present with no gap", recent.get("label") == "complete", recent)
-    r.expect("P210", "the past has its alarms, and its end raises none", len(alarms) == 32 and all(a["closed"] for a in alarms), [a["id"] for a in alarms])
+    troubles = {(a["kind"], a["opened"]) for a in alarms}  # One that lies across a border has an alarm in each shard.
+    r.expect("P210", "the past has its alarms, and its end raises none", len(troubles) == 32 and all(a["closed"] for a in alarms), [a["id"] for a in alarms])
 
 
 def export(r: Run, old: Api) -> None:
