@@ -39,3 +39,30 @@ faults: [{what: cut, who: storage 1, from: control, at: 2m}]`))
 	}
 	known.IssueIf(t, len(alarms) > 0, "an alarm says that sensors are unheard, and none is dead")
 }
+
+// With this seed, no word leaves subregion 4 for 73 s, and the alarm opens in the second in which its chain of relays mends.
+func TestKnownIssueAChainThatMendsBehindADeadEndNodeRaisesASilenceAlarm(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Parse(t.Name(), []byte(`extends: storm
+seed: 4
+layout: {subregions: 5, sensors: 12, length: 120, width: 40}
+mobility: {max_speed: 0.6, min_speed: 0.1, roam: 100}
+queries: {rate: 0.01}
+faults: [{what: kill, who: storage 4, at: 10m}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := sim.New(sc, sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	alarms := story{t, s}.alarmsAt(2*time.Hour, api.Silence)
+	for _, a := range alarms {
+		if check.SaysStopped(&a) {
+			t.Errorf("it says that they have stopped: %s", a.Reason)
+		}
+		t.Log(a.Opened, a.Reason)
+	}
+	known.IssueIf(t, len(alarms) > 0, "an alarm says that sensors are unheard, and none is dead")
+}
