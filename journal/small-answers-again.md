@@ -29,13 +29,24 @@ It now asks the runtime again before it takes more threads, and every 5 s while 
 **An answer made about 9.5 kB of garbage, where 0.6.0's made 5.3.** A table of minutes, which only gaps and series need, was 2.3 kB of that. It is now made when it is first needed. A district's record, which the gate made for each request and mostly threw away, was 0.24 kB.
 `BenchmarkExample` went from 21.6 to 16.3 µs by the first, as medians of 15 runs in turn on a crowded machine.
 
-**Each row is spelt anew.** 0.6.0 kept the text of a calm answer's rows, and [a flood's answers gave that up](flooded-answers.md#the-rows). The cost was then too small to measure. It is about 4% of an answer on these processors.
+**Each row is spelt anew.** 0.6.0 kept the text of a calm answer's rows, and [a flood's answers gave that up](flooded-answers.md#the-rows). The cost was then too small to measure. It is about 6% of an answer on these processors.
 
 | Tried for the rows | Result | Kept |
 |---|---|---|
 | Load all that they need from the tables first, so that the cache's misses overlap | That loop took 1.6 to 2.5% of an answer, and the writer still took 4 to 6%. So misses are not the cause | No: [the patch](small-answers-again-warm.patch) |
-| Work out every offset before the first write, for processors that let no read pass a write | 13.9 µs for 16.3, within ranges that both span a factor of three | No: [the patch](small-answers-again-offsets.patch) |
-| Keep the text of sparse rows again | Not built. It would be a second way to write a row, with memory to account for, to gain about 3% where the cache is warm | No |
+| Work out every offset before the first write, for processors that let no read pass a write | On the quiet machine `BenchmarkExample` took 10.7 µs for 9.5, as medians of nine | No: [the patch](small-answers-again-offsets.patch) |
+| Share the text again, but only where a block has 64 rows or fewer, and only for JSON in one piece | Writing JSON fell from 15 or 16 µs to 6 to 8 | Yes |
+
+We first decided against the last, as a second way to write a row that would gain 3%. The first two changes then left the new code 11 to 15% behind, and JSON was over half of that.
+
+| Three runs in turn with 0.6.0 | Answers a second, over 0.6.0's | CPU, µs; 0.6.0's | p99, ms; 0.6.0's |
+|---|---|---|---|
+| `298ba622` | 0.88, 0.77, 0.86 | 170, 175, 164; 143, 128, 138 | 27.5, 26.8, 26.4; 18.3, 16.2, 16.7 |
+| Threads follow the cores, and less garbage | 0.85, 0.86, 0.89 | 153, 163, 157; 131, 141, 144 | 17.6, 19.7, 19.1; 17.0, 17.4, 17.9 |
+| With shared text too | **0.95, 0.99, 0.93** | 157, 140, 150; 146, 143, 140 | 18.5, 16.9, 17.7; 18.2, 18.6, 18.2 |
+
+**So small answers are still about 5% slower,** and their p99 is level. Rounds of one build differ by more than that. What is left is spread over copying the rows to the list, which the text does not spare, and the checks of a request.
+The host was quiet in all of these. The text counts among the excerpts' 48 MB. Its gain was not measured on a whole shard, whose text is less often in the cache.
 
 ## The slowest queries in a flood
 

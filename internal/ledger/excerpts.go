@@ -58,6 +58,7 @@ type blockExcerpt struct {
 	noted []uint8
 	// Run has the rows whose values are in range, unless the excerpt is dense. The block began at beganMillis.
 	excerpt.Run
+	spelling    *excerpt.Spelling
 	dense       bool
 	beganMillis int64
 
@@ -80,7 +81,7 @@ func (e *blockExcerpt) bytes() int64 {
 	if e.sums != nil {
 		return emptyBytes + sumsBytes
 	}
-	return emptyBytes + int64(len(e.Rows))*excerpt.RowBytes
+	return emptyBytes + int64(len(e.Rows))*excerpt.RowBytes + int64(e.spelling.Bytes())
 }
 
 // shelve puts an excerpt in its place. The caller holds the read lock.
@@ -284,6 +285,7 @@ func (t *partBuilder) makeExcerpt(first, last roster.Period, values roster.Range
 	}
 	if t.found, e.dense = found, len(found) > mostRows; !e.dense {
 		e.Rows = slices.Clone(found)
+		e.spelling = excerpt.SpellingOf(e.Run)
 	}
 	if t.shelving.summed {
 		l.sumPeriods(e, t.Kind)
@@ -300,7 +302,7 @@ func (t *partBuilder) readExcerpt(e *blockExcerpt, periods run) {
 	if e.dense {
 		t.appendDense(e, span)
 	} else if first, end := e.upTo(span.from), e.upTo(span.to); first < end {
-		t.appendRun(excerpt.Run{Places: e.Places, Rows: e.Rows[first:end]})
+		t.appendRun(e, first, end)
 	}
 	for _, i := range e.noted {
 		if period := e.first + roster.Period(i); periods.First <= period && period <= periods.Last {
@@ -325,8 +327,13 @@ func (t *partBuilder) appendDense(e *blockExcerpt, span *blockSpan) {
 	}
 }
 
-// appendRun appends those of an excerpt's rows whose values are wanted.
-func (t *partBuilder) appendRun(run excerpt.Run) {
+// appendRun appends those of an excerpt's rows from first up to end whose values are wanted.
+func (t *partBuilder) appendRun(e *blockExcerpt, first, end int) {
+	if t.shared != nil && e.spelling != nil {
+		t.shared.AddSpelt(e.spelling, first, end, t.Values)
+		return
+	}
+	run := excerpt.Run{Places: e.Places, Rows: e.Rows[first:end]}
 	if t.shared != nil {
 		t.shared.Add(run, t.Values)
 		return

@@ -1,8 +1,8 @@
 // Package excerpt holds an answer's rows and silences in a compact form, from the ledger's lock until they are written out.
 //
-// The rows are the answer's own copy, so no later change to the ledger can reach them, and a slow reader
-// keeps nothing of the ledger's in memory. Their text is not kept, since a flood's takes
-// longer to fetch than to write. See journal/flooded-answers.md. Silences, and their text, are shared among answers.
+// The rows are the answer's own copy, so no later change to the ledger can reach them. Their text is shared only
+// where they are few, since a flood's takes longer to fetch than to write. See journal/flooded-answers.md.
+// Silences, and their text, are shared among answers.
 package excerpt
 
 import (
@@ -41,6 +41,9 @@ type List struct {
 	rows []Row
 	room *[]Row
 	runs []runEnd
+	// spelt is where the text of speltRows of the rows can be found, which keeps speltBytes in memory.
+	spelt                 []selection
+	speltRows, speltBytes int
 
 	cuts     []Cut
 	silences []cutSilences
@@ -135,7 +138,7 @@ func (l *List) Bytes() int64 {
 	if l == nil {
 		return 0
 	}
-	return int64(cap(l.rows))*RowBytes + int64(l.keptBytes) + int64(len(l.cuts))*cutBytes
+	return int64(cap(l.rows))*RowBytes + int64(l.keptBytes+l.speltBytes) + int64(len(l.cuts))*cutBytes
 }
 
 // MoveTo appends the rows to an answer's own, and takes them off the list.
@@ -160,5 +163,6 @@ func (l *List) Reset() {
 
 func (l *List) dropRows() {
 	l.giveBackRoom()
-	l.runs = l.runs[:0]
+	clear(l.spelt)
+	l.runs, l.spelt, l.speltRows, l.speltBytes = l.runs[:0], l.spelt[:0], 0, 0
 }

@@ -67,7 +67,7 @@ func BenchmarkExample(b *testing.B) {
 		for i := range 20 {
 			run.Rows = append(run.Rows, excerpt.Row{Time: noon + api.Time(30_000*i+r.IntN(30_000)), Sensor: int32(200*s + r.IntN(200)), Value: roster.Value(801 + r.IntN(150)), X: uint8(r.IntN(250))})
 		}
-		shared.Add(run, roster.AllValues)
+		shared.AddSpelt(excerpt.SpellingOf(run), 0, len(run.Rows), roster.AllValues)
 	}
 	b.ReportAllocs()
 	for b.Loop() {

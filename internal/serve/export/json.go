@@ -56,13 +56,21 @@ func (p *pieces) entries(e *api.Entries) {
 	for i := 0; i < len(e.Readings) && p.pass(); i++ {
 		p.buf = appendRow(p.buf, e.Readings[i])
 	}
+	p.listedRows()
+	p.endList()
+	p.text("]")
+}
+
+func (p *pieces) listedRows() {
+	if p.flush == nil && p.shared.AllSpelt() { // an answer in one piece is short
+		p.buf = p.shared.AppendSpelt(p.buf, appendRow)
+		return
+	}
 	var words rowWords
 	for run := range p.shared.Runs() {
 		words.setJSON(run.Subregion)
 		p.addRun(run, &words, appendRow)
 	}
-	p.endList()
-	p.text("]")
 }
 
 // cutsAtOnce are written between two looks at whether the piece is full. They fit in its spareRoom.
