@@ -45,7 +45,7 @@ for n in "${releases[@]}"; do
   sort -n "$work/answered" | awk 'NR > 1 && $1 - last > most { most = $1 - last } { last = $1 } END { printf "  %.1f s without an answer\n", most }'
 done
 to=$(date -u +%FT%TZ) && sleep 60
-get "$url/v1/readings?kind=pressure&above=80&from=$from&to=$to" | jq -r '"The whole run is \(.["label"]), with \([.subregions[].expected] | add) readings."'
-get "$url/v1/alarms" | jq -r '.alarms[] | "alarm: \(.kind): \(.reason[:100])"'
+get "$url/v1/readings?kind=pressure&above=80&from=$from&to=$to" | jq -r '.detail // "The whole run is \(.["label"]), with \([.subregions[].expected] | add) readings."'
+get "$url/v1/alarms" | jq -r '.detail // (.alarms[] | "alarm: \(.kind): \(.reason[:100])")'
 kill -INT $load && wait $load
 "$levee" check "$dir" "$dir"/hosts/m*
