@@ -76,3 +76,7 @@ A far control process passes the query to a gateway, which is two hops. It is at
 One client's answers took 8 to 10 ms typically and 17 to 20 at p99, and all 4,943 were right. The districts' 7,450 a second took 3 to 4 ms, and 12 to 16 at p99.
 
 The target of about 80 and 500 ms is for full shards on many machines. This shows only that 25 busy shards add no wait of their own. [There](surge-again.md), the slowest storage machine sets the time.
+
+## Short replies
+
+One look at a calm network of 25 shards, 50 subregions and 20 districts, on `dfa0c907`: by district, the overview had 2.4 KB, the status 2.1 and the alarm list 1.7. The target is 20. While all is well, they have an entry for each district and none for a subregion.

@@ -48,4 +48,11 @@ to=$(date -u +%FT%TZ) && sleep 60
 get "$url/v1/readings?kind=pressure&above=80&from=$from&to=$to" | jq -r '.detail // "The whole run is \(.["label"]), with \([.subregions[].expected] | add) readings."'
 get "$url/v1/alarms" | jq -r '.detail // (.alarms[] | "alarm: \(.kind): \(.reason[:100])")'
 kill -INT $load && wait $load
+if [ -n "${OLD:-}" ]; then
+  echo "The earlier release's load. Before 0.7.0 it records no alarm's cells, so in a flood the promise about open cells shows as broken."
+  "$levee" check "$dir" "$dir"/hosts/m* || true
+  echo "This release's load."
+  rm -r "$dir/load"
+  "$levee" load --dir "$dir" --for 30s --rate "${RATE:-100}" >/dev/null
+fi
 "$levee" check "$dir" "$dir"/hosts/m*
