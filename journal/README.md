@@ -799,6 +799,14 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [A calm cell closes by itself](calm-cells.md)
 - [Simulating in parts](simulating-in-parts.md)
 - [Replacing the root](replacing-the-root.md)
+- [A drowning inside a silence](singled-out.md)
+- [A standby's false gaps, and whom to blame for a poor site](lost-shard-guards.md)
+- [Logging each resend once](resends-once.md)
+- [Small answers again](small-answers-again.md)
+- [125 shards on a quiet machine](width-on-a-quiet-machine.md)
+- [The next limit, and 1,000 flooded subregions](next-limit.md)
+- [Where the time goes: the surge on the last code](surge-last.md)
+- [Earlier releases, checked against 0.7.0](earlier-releases.md)
 
 ## Storms and instruments
 
@@ -806,6 +814,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Trying rules on the past](trying-rules.md)
 - [A river for the simulator](river.md)
 - [Instruments' readings go in the office log](instruments.md)
+- [An instrument's limit has steps](instrument-steps.md)
 - [Checking instruments, shared gaps, shared probes and a new root](promise-check-instruments.md)
 
 ## Measurements and the code's shape

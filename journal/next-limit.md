@@ -45,6 +45,12 @@ A shard whose replicas drew 0.36 and 0.48 core fell 48 s behind, and recovered.
 |---|---|
 | Seed 40401, on 30 cores, with stores on disk | Builds and simulations that were meant to be idle took a third of the cores at minute 5. It collapsed, and stayed down on 28 cores for the four minutes that I watched |
 | Seed 40403, the same with priority | It collapsed at minute 7. The one virtual disk, which the builds shared, had stalled: 988 storage threads were waiting for it |
+| Seed 40404, **held to 22 cores,** with stores in memory | It held for all its 37 minutes |
 
-The loop is the same as above. Once receipts stop everywhere, all sensors run trains and resend, which is three times the frames. On one machine the simulated field then takes 9 cores and control 11 to 20, so receipts stay late.
+The third try had 1.2 to 1.3 times the cores that it used, and the other ten ran builds. No promise broke in 586,000 answers of 31 billion rows, and every guard held. Time to surface was 1.1 s at p99, 1.7 s in the worst district and minute, and 4.4 s at worst.
+A query waited 13 ms, and 142 at p99. A short national overview took 99 and 291 ms, and a rule that was met alarmed within 1 s. The simulator was 14 ms behind at p99 when I last asked it, in minute 31, and every later half minute left cores idle.
+
+`levee bench` would have taken about two hours to check that, since it held each national overview against the truth on one core. So I stopped it, shared that work among cores, and ran `levee check --require-guards` on the same record. That took 33 minutes, on 3 cores of a full machine.
+
+In the first two tries, the loop was the same as on the cluster. Once receipts stop everywhere, all sensors run trains and resend, which is three times the frames. On one machine the simulated field then takes 9 cores and control 11 to 20, so receipts stay late.
 On a levee the sensors bring their own CPUs, and in virtual time the radio leaves that state within a minute. **So one machine survives a stall of all its stores only with about three times the cores that the flood needs.**
