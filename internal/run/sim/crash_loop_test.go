@@ -149,3 +149,14 @@ func TestADrowningBehindNeighboursInACrashLoopAlarms(t *testing.T) {
 		t.Error("half of the sensors have drowned, with no alarm in over six minutes")
 	}
 }
+
+// A death counts while the node's health is still taken for well, and its restart counts again.
+func TestKnownIssueFiveShortDeathsAreCalledTen(t *testing.T) {
+	t.Parallel()
+	faults := "faults:\n"
+	for i := range time.Duration(5) {
+		faults += fmt.Sprintf("- {what: kill, who: storage 1, at: %v, for: 2100ms}\n", time.Minute+i*22337*time.Millisecond)
+	}
+	alarms := tell(t, faults).alarmsAt(3*time.Minute, api.NodeDown)
+	known.IssueIf(t, len(alarms) > 0, "an alarm says that the node has failed at least 10 times")
+}
