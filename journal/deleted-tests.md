@@ -64,10 +64,11 @@ The same model read each change to an existing test, checker rule and promise si
 | Change | Verdict |
 |---|---|
 | Three known issues became tests: a long stall of storage, the living beside a detour, and one seed of a drowning | Stricter, with the same scenarios and seeds |
-| The simulator prices a repeated carried digest at 0.5 µs, not 10 | **Looser,** and an estimate. That alone shortens the simulated stall, so the first of those tests rests on it in part |
+| The simulator prices a repeated carried digest at 0.5 µs, not 10 | **Looser,** but no test of these rests on it: the long stall's passes at the old price too. The price's author measured 0.2 to 0.3 µs |
 | A poor site is not blamed in a shard that no poor process reaches | **Looser,** and narrow. Those parts still count in the guard, and such alarms are counted and printed |
 | A standby lists no witnessed gap in a time that it has not read (P3) | Weaker in its letter. That part is `unavailable` |
 | A zone's checker does not add up a stream's far parts | As strict. Their own zone does, and every entry is still checked as it comes |
 | The recorder owes no alarm that was listed only between a backup and its restore | The old rule was wrong by its 2 s margin |
+| The drill of a generated past counts troubles, and not alarms | As strict: one across a shard's border now has two alarms |
 | The console's walks, the import's CSV, and the rigs of the router, the detector and the webhook | The same assertions |
 | `TestADetourDrownsNobody/too_heavy` | Unchanged, and still quiet on only 8 of 16 seeds |
