@@ -62,4 +62,4 @@ On real processes an answer took 185, 127 and 177 µs at `89591982`, and 158, 22
 In the two dearest, one replica led all 64 nodes, where otherwise it led half. Those two commits differ by much besides the gaps. A run of just this workload timed out, and should be repeated.
 
 It was repeated with `bench/postgres -subregions 32 -workloads example:256 -roofline=false -rounds 2 -each 2s -seed 71650`, four times in turn with 0.6.0, at `165df7f4`. **The new code was slower in all four pairs.**
-In the two runs of each from which the host withheld under a second, it gave 24,200 to 27,700 answers a second against 26,600 to 30,000, for 139 to 158 µs each against 123 to 139. Its p99 was 23 to 26 ms against 16 to 17. The cause is not traced.
+In the two runs of each from which the host withheld under a second, it gave 24,200 to 27,700 answers a second against 26,600 to 30,000, for 139 to 158 µs each against 123 to 139. Its p99 was 23 to 26 ms against 16 to 17. [The causes](small-answers-again.md) were traced later.

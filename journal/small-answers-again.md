@@ -1,7 +1,7 @@
 # Small answers, and the slowest in a flood
 
 Two misses had not been traced. Small answers [were slower than 0.6.0's](flooded-shard-again.md), and a flooded shard's [p99 at 5 queries a second](cost.md#a-flooded-shard) was 149 ms, against a target of 50.
-We took them for one fault, and suspected the quiet process's single thread, gathered probes, the tags' keys and the shedder's lock. They have different causes, and none of those four.
+We took them for one fault, and suspected the quiet process's single thread, gathered probes, the tags' keys and the shedder's lock. They have several causes. Of those four, only the single thread is among them, and it is the one that is left.
 
 ## Small answers
 
@@ -51,9 +51,25 @@ The host was quiet in all of these. The text counts among the excerpts' 48 MB. I
 ## The slowest queries in a flood
 
 We logged each request's waits, and took the runtime's trace of both replicas for 25 s. The slow queries were of every width, and had waited for their probes, not for a core. None was wide enough to be gathered.
-They were as slow with four threads as with one. **The detector held the lock for 28 ms in each second,** on average, and for 50 to 60 ms when every subregion's comparison came due. `levee_lock_held_seconds` had shown it all along.
+Many were slow with four threads too. **The detector held the lock for 28 ms in each second,** on average, and for 50 to 60 ms when every subregion's comparison came due. `levee_lock_held_seconds` had shown it all along.
 
 It walks every alarming reading of the last 100 s, which is 63,000 in such a shard. A query needs the locks of both replicas, since each leads some of its nodes. So about one in twenty met a review, and the p99 was the length of a long one, with whatever had piled up behind it.
 
 A review now goes in steps of a few milliseconds, as the other background work does. Steps are counted in work and not timed, so a simulation still repeats exactly. A small network's review is still one step.
 Reports come between the steps, so each step asks again which nodes are well. Otherwise a loss could be judged without the trouble that excuses it.
+
+### That was not all
+
+`levee bench flood --seed 7 --for 3m --set queries=light` ran three times with the waits logged, on four cores of a busy machine, with its stores in memory. These were not in turn, and other work took 1 to 2 of those cores.
+
+| Query wait, ms | Median | p99 | p99 in minutes 11; 12; 13; 14 |
+|---|--:|--:|---|
+| Before | 8.0 | 124 | 67; 58; 133; 143 |
+| With steps | 6.5 | **144** | 24; 43; 169; 167 |
+| With steps, and the least other work | 6.0 | **74** | 164; 111; 38; 53 |
+
+**The target of 50 ms is still missed, and the p99 is not shown to have fallen.** No promise broke, and every guard held. In the last run nothing held the lock for over 25 ms while it was measured.
+That run also logged the collections. Nearly all of its 19 queries of over 50 ms came within a second of one, and most of those while the process had one thread.
+Each replica collects every 8 s. Marking takes 40 to 100 ms with four threads, and 80 to 300 with one, and the slowest queries waited about as long as the marking took.
+
+So we cleared the single thread too soon, on a flood of six minutes. The next thing to try is a second thread whenever the heap is large. [That costs a tenth of control's CPU](cost.md#what-each-change-gains-by-itself), whose target is missed too, so it needs runs in turn on a quiet machine. It was not tried.
