@@ -807,6 +807,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [The next limit, and 1,000 flooded subregions](next-limit.md)
 - [Where the time goes: the surge on the last code](surge-last.md)
 - [Earlier releases, checked against 0.7.0](earlier-releases.md)
+- [Beside 0.6.0, in turn](beside-0.6.0.md)
 
 ## Storms and instruments
 
