@@ -48,6 +48,8 @@ The aim is to be well 30 s after a fault of up to a minute, on 1.25 times the ne
 
 **The backlog is several times the outage.** After a stall of 7.5 s, control entered 400 reports a second for 20 s, where 110 are made. Each reading is logged again for every resend, and at the backups. So catching up costs about five times the outage's readings, and a quarter to spare cannot do that in 30 s. In the seeds that were traced, the queues shrank throughout.
 
+[A later trace](resends-once.md) found the causes of what follows, and mended most.
+
 Seed 930299 shows that the campaign's range reaches that limit. It pauses all storage for 29.7 s, and a part is still `unavailable` 30 to 33 s later. In the 40 s after the pause, control read 24,900 reports for 6,000 new readings, and a ninth of those reports were logged at backups. The busier replica used all its share for 30 s.
 
 **The radio is slower than control.** With a whole core, after a stall of all storage for 45 to 50 s, only 67 to 71% of alarming readings were rows within 5 s in the second half-minute. A pause of control did the same, until sensors and relays were changed for it.
