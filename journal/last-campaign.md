@@ -43,3 +43,30 @@ Four were about [records](bugs/x-campaign-records.md) and four about [windows an
 | … of which storage; control | 1.05; 0.80 | 0.94; 0.96 |
 | Memory, GB | 2.77 | 2.79 |
 | The simulator, times real time | 3.5 (2.8) | 3.1 (2.9) |
+
+## The last of 0.7.0
+
+At `eb291dae`, **none of 2,000 seeds from 77400000 failed**, and none had a false alarm. They drew 53,801 faults and attackers of 100 kinds, and checked 2.6 million answers, 2.6 million stream labels, 694 million rows and 15 million receipts.
+The fixes that landed after that commit were not in it. A run from 77300000 at `298ba622` was stopped after about 200 seeds, before it gave its result.
+
+Seed 930299, a stall of all storage, [is mended](resends-once.md).
+
+Seed 770116 failed at `298ba622`, with 8 of 151 recent readings missing, where 7 may be. Nearly all were of one subregion with 30 sensors and 12% of reports lost, which eight captured sensors had flooded three minutes before.
+A relay's budget covers five minutes, so some there still refused first sendings, at 60 to 90% of it. The seed passes now, but only because the draws have moved. It stays a known issue.
+
+### The hurricane
+
+`levee sim hurricane --subregions 9 --set layout=small --set rate=1 --for 12h`, with seeds 77401 to 77404, at the same commit:
+
+| Verdict | Of the four seeds |
+|---|---|
+| Promises | None broke, in 1.5 million answers |
+| Guards | All seven held in each |
+| Readings of surviving sensors | None is missing |
+| Floods | Alarmed in all 8 subregions, at most 2 s after a rule was met |
+| Time to surface with a link: p99; the worst minute | 0.57; 3.8 s at worst |
+| The same behind a node that is out: p99; the worst reading | 9.7 s; 13 s, but **277 s** in seed 77402, which is not traced |
+| Needless asks | **Missed:** 2 or 3 of 69 to 73, nearly all for water that returns |
+| Level memory | **Missed:** the largest storage node has 0.9 MB in the end, against 0.7 or 0.8 by halfway. Control is level at under 7.2 MB |
+
+The storage node grows while the outages last, to 1.0 MB, and is level for the last three hours. It does the same at `298ba622`, in seed 77401.

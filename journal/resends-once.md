@@ -8,7 +8,7 @@ We sorted every logged report and every charge of CPU by its cause, in virtual t
 
 1. **The radio goes on taking frames while its node is stopped.** The node woke to every resend and every courier's report of the stall. The leader's probes had waited too, so it did not count itself cut off, and logged them all: about 5,000 reports for 1,200 readings.
 2. **A repeat of an alarming reading had a batch to itself.** By the simulator's prices a batch costs control as much as some 18 reports. A deep flood makes two a second at each node, and the repeats made three or four. That is what kept a pause of control going.
-3. **The simulator overcharged.** It took 10 µs for each carried digest, and a quarter of the leader's CPU went on them for 50 s. But about ten in eleven have come before, and for those control only looks in a map. They now cost 0.5 µs, which is an estimate. This changes the model and not the product, so it is counted apart below.
+3. **The simulator overcharged.** It took 10 µs for each carried digest, and a quarter of the leader's CPU went on them for 50 s. But about ten in eleven have come before, and for those control only looks in a map. They now cost 0.5 µs, and `BenchmarkARepeatedDigest` takes 0.21 to 0.26. This changes the model and not the product, so it is counted apart below. The test of the stall passes at the old price too.
 
 ## The design
 
@@ -67,3 +67,36 @@ The first column is one seed of 12 subregions with 50% alarming, looked at every
 A bit in the beacon, by which relays told each other of receipts, would cost the trains nothing. It was not built: anyone can forge a beacon.
 
 One seed in about a hundred used to call living sensors stopped, beside a detour that had failed. With this change none of 540 does. We did not trace why, so the known issue stays listed.
+
+## Every trigger on real processes
+
+```sh
+bench/overloads/play.py levee links --watch 50       # and: control; crowd syncs site storage; each also with --backhaul storm-cellular
+```
+
+That is 20 subregions of `masking` with 50% of pressures alarming, at `eb291dae`, with stores in memory. Each replica had 0.05 or 0.06 of a core, which was 1.20 to 1.38 times the mean need of the two.
+A client asks each second about the last 25 s of the whole network. It is *well* if nine parts in ten are available, and three quarters of the usual alarming rows are there within 2 to 5 s. The watermark is *fresh* if it is at most 12 s old.
+Each is one run, in steps of 5 s, and the fault comes within six minutes of the flood's start. All are valid: the simulator was 11 to 15 ms behind at p99. These answers were not checked against the truth.
+
+| Trigger | Well after: LAN | `storm-cellular` | Watermark fresh after: LAN | `storm-cellular` |
+|---|--:|--:|--:|--:|
+| All control is paused for 60 s | 5 s | 10 s | 25 s | **40 s** |
+| All links are cut for 60 s | 10 s | 10 s | **35 s** | **50 s** |
+| All storage is paused for 30 s | 5 s | 5 s | 30 s | **35 s** |
+| Every sync takes 1 s more, for 30 s | At once | At once | At once | At once |
+| A site is killed, and started 15 s later | 5 s | 5 s | 5 s | 5 s |
+| 100 queries and 10 lists a second, for 30 s | At once | At once | At once | At once |
+
+With 40 subregions, the stall was well after 5 s on a LAN and 10 s on `storm-cellular`, and a cut 55 s later after 15 and 10 s. The watermark took 30 and 40 s after the stall, and 45 and over 55 s after the cut.
+Only the first of those four is valid. In the others the simulator was 0.13 to 0.31 s behind at p99, on two cores, though the flood itself takes a tenth of one.
+We made no valid run of the earlier code in this way, so the gains above are shown only in virtual time.
+
+## What stands in the way
+
+**The watermark misses the 30 s.** It is the earliest of all the query's subregions, so one silent slot among 4,000 sensors holds it for up to 18 s. For a period after the repair, each sensor that was unanswered sends its ordinary reading once, past relays that are still tired.
+
+**In virtual time, on 1.25 times the need and with faults of up to a minute, 2 overloads of 36 still fail.** Both pause all control, for 22 and 60 s. Before, 9 of 24 did, with the old price. So the campaign still draws 1.75 times the need.
+Each reading of a long outage is read twice, since a receipt is for the exact bytes of one sending. To end that, a node would have to acknowledge a reading that it has logged in another sending.
+
+**A stall of 90 s, five minutes into a 95% flood,** ends by itself, with CPU to spare. The parts are back within 15 s, but for a minute 2 to 11% of alarming readings are no rows within 5 s.
+The radio has 3.3 times the flood's frames in the first 15 s, 2.1 times in the next, and 1.2 to 1.5 times for three minutes more. So a simulated field needs three times the CPU of its flood, or its own lateness keeps receipts late. That run was before the change to the relays.
