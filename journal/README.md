@@ -808,6 +808,7 @@ Each file says how its bug showed, the cause, the fix, its cost and its tests. T
 - [Where the time goes: the surge on the last code](surge-last.md)
 - [Earlier releases, checked against 0.7.0](earlier-releases.md)
 - [Beside 0.6.0, in turn](beside-0.6.0.md)
+- [The last check of 0.7.0](last-check.md)
 
 ## Storms and instruments
 
