@@ -161,18 +161,6 @@ func TestAnAnswerIsWholeOrAnError(t *testing.T) {
 		t.Errorf("with 2 MB of rows on its list: %v", err)
 	}
 
-	far := must(s.resolve(alarming(4, 5)))
-	gone, cancel := context.WithCancel(t.Context())
-	cancel()
-	for _, q := range []query.Query{q, far} {
-		if _, err := s.answer(callWith(t.Context(), 1), q); !errors.Is(err, admit.ErrFull) {
-			t.Errorf("without memory: %v", err)
-		}
-		if _, err := s.answer(callWith(gone, plenty), q); !errors.Is(err, context.Canceled) {
-			t.Errorf("without a client: %v", err)
-		}
-	}
-
 	// A request that outlasts its turn waits for another.
 	outlasting := func(c *call, shared *excerpt.List, then func()) error {
 		onCore.Store(new(func() { w.eventually("its turn is over", c.permit.TurnOver); then() }))
@@ -186,5 +174,18 @@ func TestAnAnswerIsWholeOrAnError(t *testing.T) {
 	q.Subregions = nil // so that the last check is the only one
 	if err := outlasting(callWith(t.Context(), plenty), sharing(5*entries/2+1), func() {}); statusOf(err) != http.StatusBadRequest {
 		t.Errorf("with a row too many: %v", err)
+	}
+
+	// These come last. The other shard may answer after its asker has given up, and would then take onCore.
+	near, far := must(s.resolve(alarming(0, 1))), must(s.resolve(alarming(4, 5)))
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, q := range []query.Query{near, far} {
+		if _, err := s.answer(callWith(t.Context(), 1), q); !errors.Is(err, admit.ErrFull) {
+			t.Errorf("without memory: %v", err)
+		}
+		if _, err := s.answer(callWith(gone, plenty), q); !errors.Is(err, context.Canceled) {
+			t.Errorf("without a client: %v", err)
+		}
 	}
 }
