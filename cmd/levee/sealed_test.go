@@ -113,7 +113,7 @@ func requireInTable(t *testing.T, path string, answer *api.Answer) (proofs map[s
 	var got, want []string
 	proofs = map[string]int{}
 	for _, row := range rows[1:] {
-		if row[0] == "pressure" && row[3] >= answer.From.String() && row[3] < answer.Watermark.String() {
+		if row[0] == "pressure" && row[3] > answer.From.String() && row[3] < answer.Watermark.String() {
 			got = append(got, strings.Join(row[1:6], " "))
 			proofs[row[6]]++
 		}
