@@ -49,6 +49,9 @@ Four were about [records](bugs/x-campaign-records.md) and four about [windows an
 At `eb291dae`, **none of 2,000 seeds from 77400000 failed**, and none had a false alarm. They drew 53,801 faults and attackers of 100 kinds, and checked 2.6 million answers, 2.6 million stream labels, 694 million rows and 15 million receipts.
 The fixes that landed after that commit were not in it. A run from 77300000 at `298ba622` was stopped after about 200 seeds, before it gave its result.
 
+At `9e69fbe6`, which has those fixes, **1 of 400 seeds from 77500000 failed.** Seed 77500059 fails at `298ba622` too. It enrols a spare, and then loses the only control disk and both storage disks before any is refilled. A reading of that spare was then neither a row nor a gap, in a `gaps-explained` part.
+Those four faults alone show it, since no store is left that knows of the enrolment. It is beyond what the promises cover, and is a known issue with a test.
+
 Seed 930299, a stall of all storage, [is mended](resends-once.md).
 
 Seed 770116 failed at `298ba622`, with 8 of 151 recent readings missing, where 7 may be. Nearly all were of one subregion with 30 sensors and 12% of reports lost, which eight captured sensors had flooded three minutes before.

@@ -71,7 +71,7 @@ Two things from those runs are open, and the second is a known issue with no tes
 
 ## What was not run
 
-- Each drill had one seed, and the scripts their own. The scripts were not repeated after the last fixes.
+- Each drill had one seed, and the scripts their own. But for the surge's, the scripts were played again on `9e69fbe6`, after the last fixes. The same six failed, and no other.
 - No drill has more than 64 subregions or a flood older than a quarter of an hour. So none has a hung gateway under a stream of 250,000 rows, or an attacker in a shard whose review takes several steps.
 - `tower` and `long-outage` had their short outages, and not ten minutes.
 - The former root had only Levee's own commands, and no tools of its own.
