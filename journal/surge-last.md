@@ -74,6 +74,19 @@ Cores of the median machine in minute 11. The last three columns are Levee's own
 
 Half of every machine is idle, and queries wait for whichever machine its host is holding up. In the crowd, 2 to 3 threads of a median storage machine stood in line for a core, where it had been 14 to 18.
 
+## Four small shards on one machine
+
+`levee bench surge --set shard_size=50 --for 8m --seed 40406 --require-guards` ran once at `9e69fbe6`, which has the last change of the product. It had 7 cores and stores in memory, and other tests ran beside it. It was valid, no promise broke in 313,000 answers, and every guard held.
+
+| | Measured |
+|---|---|
+| Time to surface by stream: p99; the worst district and minute; the worst reading | 1.1; **2.7**; 4.2 s |
+| A district's query, p99: dry; flooded; in the crowd | **163**; 224; **512** ms. The crowd's load shared the cores |
+| A short national overview: typical; p99 | 67; 354 ms |
+| The lost shard: ten minutes vouched for; its last reading by stream | 16; 16 s |
+| From a rule being met to its alarm, the worst of 31; to a call for action, the worst of 11 | **27**; 2.8 s. The typical alarm came at once. The slowest is not traced, and may have been behind a lost link |
+| Challenges to one node, in the worst 10 s | **6.4** a second. That node's link was cut for a while. Not traced |
+
 ## What stands in the way
 
 | Miss | Measured | Next |
