@@ -60,6 +60,9 @@ func newWideWith(t *testing.T, shards int, gateways []string) *wide {
 	var urls []string
 	for control := range 2 * shards {
 		web := httptest.NewUnstartedServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) { w.serve(control, rw, r) }))
+		// Other tests' clients go on calling ports of 127.0.0.1 that have been closed, and such a call must not be counted.
+		_ = web.Listener.Close()
+		web.Listener = must(net.Listen("tcp", "127.0.0.2:0"))
 		web.Config.ConnState = w.track
 		web.Start()
 		t.Cleanup(web.Close)
